@@ -17,7 +17,7 @@ func (s *Store) MayHaveUnreadableChunks(isServing func(protocol.VolumeID) bool) 
 			suspectCount++
 		}
 	}
-	return !protocol.StoredLayout.ComputeMarginWithout(suspectCount).IsReadable()
+	return !protocol.PutLayout.ComputeMarginWithout(suspectCount).IsReadable()
 }
 
 // CheckCompletion returns an error if completion would publish a chunk without a readable replica. The code is

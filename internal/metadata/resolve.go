@@ -1,6 +1,8 @@
 package metadata
 
 import (
+	"slices"
+
 	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -55,7 +57,8 @@ func (s *Store) ResolveWithQueued(
 }
 
 func (r *reader) resolveDecided(name schema.ReplicaName, owner *protocol.Owner) protocol.Resolution {
-	if chunk, hasChunk := schema.GetChunk(r, owner, name.TransactionID); hasChunk && chunk.HasReplica(name) {
+	chunk, hasChunk := schema.GetChunk(r, owner, name.TransactionID)
+	if hasChunk && (chunk.HasReplica(name) || slices.Contains(chunk.ListFormerReplicas(), name)) {
 		return protocol.Resolution_RESOLUTION_LIVE
 	}
 	if r.Get(schema.MakeReplicaKey(schema.TableQueuedReplica, name)) != nil {

@@ -61,7 +61,7 @@ func (d *Domains) GetDomainID(id protocol.VolumeID) protocol.VolumeID {
 
 // CountSpanned returns the number of domains that the volumes ids are in.
 func (d *Domains) CountSpanned(ids []protocol.VolumeID) int {
-	var buffer [protocol.MaxShardCount]protocol.VolumeID
+	var buffer [protocol.PutShardCount]protocol.VolumeID
 	domainIDs := buffer[:0]
 	for _, id := range ids {
 		if domainID := d.GetDomainID(id); !slices.Contains(domainIDs, domainID) {
@@ -71,8 +71,11 @@ func (d *Domains) CountSpanned(ids []protocol.VolumeID) int {
 	return len(domainIDs)
 }
 
-// IsShared reports whether two replicas of a chunk are in one domain.
+// IsShared reports whether two replicas of a chunk are in one domain, or a stripe exceeds the domain limit.
 func (d *Domains) IsShared(ids ChunkVolumes) bool {
+	if ids.Layout.IsStripe() {
+		return d.exceedsDomainLimit(&ids)
+	}
 	return !CanSeparate(ids.Layout, d.CountSpanned(ids.List()))
 }
 
@@ -90,12 +93,17 @@ func (d *Domains) CountRequiredForPut() int {
 }
 
 // AllowsCopy reports whether a chunk may replace its replica on replacedID with one on destinationID. It must not go
-// from several domains to one, whether all of its replicas count or only those on volumes that are not lost.
+// from several domains to one, whether all of its replicas count or only those on volumes that are not lost. A stripe
+// must not raise a domain above GetCopyLimit.
 func (d *Domains) AllowsCopy(before ChunkVolumes, replacedID, destinationID protocol.VolumeID) bool {
 	if d.count < 2 {
 		return true
 	}
 	after := ReplaceVolume(before, replacedID, destinationID)
+	if before.Layout.IsStripe() {
+		return d.GetDomainID(destinationID) == d.GetDomainID(replacedID) ||
+			d.CountInDomainOf(destinationID, after.List()) <= d.GetCopyLimit(before.Layout)
+	}
 	mergesAll := d.CountSpanned(before.List()) > 1 && d.CountSpanned(after.List()) == 1
 	mergesNotLost := d.countSpannedNotLost(before) > 1 && d.countSpannedNotLost(after) == 1
 	return !mergesAll && !mergesNotLost

@@ -84,8 +84,8 @@ func (t *Table) selectInRounds(
 	existing []protocol.VolumeID,
 	isEligible func(protocol.VolumeID) bool,
 ) []protocol.VolumeID {
-	var domainBuffer [2 * protocol.MaxShardCount]int32
-	var rankingBuffer [protocol.MaxShardCount]rankedVolume
+	var domainBuffer [2 * protocol.PutShardCount]int32
+	var rankingBuffer [protocol.PutShardCount]rankedVolume
 	usedDomains := domainBuffer[:0]
 	for _, id := range existing {
 		if domain, isKnown := t.domainByVolume[id]; isKnown {

@@ -89,6 +89,8 @@ type Command struct {
 	//	*Command_CheckMark
 	//	*Command_DismissMark
 	//	*Command_SetMarkLimit
+	//	*Command_DropFormerReplicas
+	//	*Command_FinishTransition
 	//	*Command_SetMaintenance
 	//	*Command_RecountSharedChunks
 	//	*Command_RecordBackup
@@ -282,6 +284,24 @@ func (x *Command) GetSetMarkLimit() *SetMarkLimit {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_SetMarkLimit); ok {
 			return x.SetMarkLimit
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDropFormerReplicas() *DropFormerReplicas {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_DropFormerReplicas); ok {
+			return x.DropFormerReplicas
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFinishTransition() *FinishTransition {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_FinishTransition); ok {
+			return x.FinishTransition
 		}
 	}
 	return nil
@@ -540,6 +560,14 @@ type Command_SetMarkLimit struct {
 	SetMarkLimit *SetMarkLimit `protobuf:"bytes,33,opt,name=set_mark_limit,json=setMarkLimit,proto3,oneof"`
 }
 
+type Command_DropFormerReplicas struct {
+	DropFormerReplicas *DropFormerReplicas `protobuf:"bytes,40,opt,name=drop_former_replicas,json=dropFormerReplicas,proto3,oneof"`
+}
+
+type Command_FinishTransition struct {
+	FinishTransition *FinishTransition `protobuf:"bytes,41,opt,name=finish_transition,json=finishTransition,proto3,oneof"`
+}
+
 type Command_SetMaintenance struct {
 	SetMaintenance *SetMaintenance `protobuf:"bytes,50,opt,name=set_maintenance,json=setMaintenance,proto3,oneof"`
 }
@@ -653,6 +681,10 @@ func (*Command_CheckMark) isCommand_Operation() {}
 func (*Command_DismissMark) isCommand_Operation() {}
 
 func (*Command_SetMarkLimit) isCommand_Operation() {}
+
+func (*Command_DropFormerReplicas) isCommand_Operation() {}
+
+func (*Command_FinishTransition) isCommand_Operation() {}
 
 func (*Command_SetMaintenance) isCommand_Operation() {}
 
@@ -822,12 +854,14 @@ func (x *ChunkWrite) GetSourceVersionId() string {
 type Prepare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId TransactionID          `protobuf:"fixed64,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
-	// A copy sets only owner, size and checksum.
+	// A copy or a conversion sets only owner, size and checksum.
 	Write *ChunkWrite `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
-	// 3 volumes, or the destination of a copy.
+	// 3 volumes, the destination of a copy, or the volumes of a conversion by fragment index.
 	VolumeIds []VolumeID `protobuf:"varint,3,rep,packed,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
 	// Makes the transaction a copy (R13), whose commit swaps this replica name for the new one.
-	Replaces      *Replica `protobuf:"bytes,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces *Replica `protobuf:"bytes,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// Makes the transaction a conversion (R29).
+	Conversion    *Conversion `protobuf:"bytes,40,opt,name=conversion,proto3" json:"conversion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -890,6 +924,13 @@ func (x *Prepare) GetReplaces() *Replica {
 	return nil
 }
 
+func (x *Prepare) GetConversion() *Conversion {
+	if x != nil {
+		return x.Conversion
+	}
+	return nil
+}
+
 type Commit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId TransactionID          `protobuf:"fixed64,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
@@ -901,8 +942,10 @@ type Commit struct {
 	// as stored, and every such outcome is held for OutcomeHoldDuration past its expiry.
 	StartLogTime int64 `protobuf:"varint,4,opt,name=start_log_time,json=startLogTime,proto3" json:"start_log_time,omitempty"`
 	// With transaction_id 0, as in RefuseRequest.
-	Bucket        string `protobuf:"bytes,100,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Key           string `protobuf:"bytes,101,opt,name=key,proto3" json:"key,omitempty"`
+	Bucket string `protobuf:"bytes,100,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key    string `protobuf:"bytes,101,opt,name=key,proto3" json:"key,omitempty"`
+	// A conversion is aborted without it.
+	Verification  *StripeVerification `protobuf:"bytes,40,opt,name=verification,proto3" json:"verification,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +1020,13 @@ func (x *Commit) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *Commit) GetVerification() *StripeVerification {
+	if x != nil {
+		return x.Verification
+	}
+	return nil
 }
 
 type Abort struct {
@@ -2096,7 +2146,7 @@ var File_internal_protocol_commands_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/cells.proto\x1a\"internal/protocol/encryption.proto\x1a!internal/protocol/lifecycle.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\x83\x13\n" +
+	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/cells.proto\x1a\"internal/protocol/encryption.proto\x1a!internal/protocol/lifecycle.proto\x1a!internal/protocol/mutations.proto\x1a\x1finternal/protocol/stripes.proto\x1a\x1dinternal/protocol/types.proto\"\xa6\x14\n" +
 	"\aCommand\x120\n" +
 	"\aprepare\x18\x01 \x01(\v2\x14.zalstore.v1.PrepareH\x00R\aprepare\x12-\n" +
 	"\x06commit\x18\x02 \x01(\v2\x13.zalstore.v1.CommitH\x00R\x06commit\x12*\n" +
@@ -2115,7 +2165,9 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\n" +
 	"check_mark\x18\x1f \x01(\v2\x16.zalstore.v1.CheckMarkH\x00R\tcheckMark\x12=\n" +
 	"\fdismiss_mark\x18  \x01(\v2\x18.zalstore.v1.DismissMarkH\x00R\vdismissMark\x12A\n" +
-	"\x0eset_mark_limit\x18! \x01(\v2\x19.zalstore.v1.SetMarkLimitH\x00R\fsetMarkLimit\x12F\n" +
+	"\x0eset_mark_limit\x18! \x01(\v2\x19.zalstore.v1.SetMarkLimitH\x00R\fsetMarkLimit\x12S\n" +
+	"\x14drop_former_replicas\x18( \x01(\v2\x1f.zalstore.v1.DropFormerReplicasH\x00R\x12dropFormerReplicas\x12L\n" +
+	"\x11finish_transition\x18) \x01(\v2\x1d.zalstore.v1.FinishTransitionH\x00R\x10finishTransition\x12F\n" +
 	"\x0fset_maintenance\x182 \x01(\v2\x1b.zalstore.v1.SetMaintenanceH\x00R\x0esetMaintenance\x12V\n" +
 	"\x15recount_shared_chunks\x183 \x01(\v2 .zalstore.v1.RecountSharedChunksH\x00R\x13recountSharedChunks\x12@\n" +
 	"\rrecord_backup\x184 \x01(\v2\x19.zalstore.v1.RecordBackupH\x00R\frecordBackup\x12G\n" +
@@ -2154,20 +2206,24 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\n" +
 	"encryption\x18\x0f \x01(\fR\n" +
 	"encryption\x12*\n" +
-	"\x11source_version_id\x18\x10 \x01(\tR\x0fsourceVersionId\"\xb0\x01\n" +
+	"\x11source_version_id\x18\x10 \x01(\tR\x0fsourceVersionId\"\xe9\x01\n" +
 	"\aPrepare\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12-\n" +
 	"\x05write\x18\x02 \x01(\v2\x17.zalstore.v1.ChunkWriteR\x05write\x12\x1d\n" +
 	"\n" +
 	"volume_ids\x18\x03 \x03(\rR\tvolumeIds\x120\n" +
-	"\breplaces\x18\x04 \x01(\v2\x14.zalstore.v1.ReplicaR\breplaces\"\xd8\x01\n" +
+	"\breplaces\x18\x04 \x01(\v2\x14.zalstore.v1.ReplicaR\breplaces\x127\n" +
+	"\n" +
+	"conversion\x18( \x01(\v2\x17.zalstore.v1.ConversionR\n" +
+	"conversion\"\x9d\x02\n" +
 	"\x06Commit\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12'\n" +
 	"\x05votes\x18\x02 \x03(\v2\x11.zalstore.v1.VoteR\x05votes\x12.\n" +
 	"\arequest\x18\x03 \x01(\v2\x14.zalstore.v1.RequestR\arequest\x12$\n" +
 	"\x0estart_log_time\x18\x04 \x01(\x03R\fstartLogTime\x12\x16\n" +
 	"\x06bucket\x18d \x01(\tR\x06bucket\x12\x10\n" +
-	"\x03key\x18e \x01(\tR\x03key\".\n" +
+	"\x03key\x18e \x01(\tR\x03key\x12C\n" +
+	"\fverification\x18( \x01(\v2\x1f.zalstore.v1.StripeVerificationR\fverification\".\n" +
 	"\x05Abort\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\"\x9b\x04\n" +
 	"\x0eRegisterVolume\x12\x1d\n" +
@@ -2295,33 +2351,37 @@ var file_internal_protocol_commands_proto_goTypes = []any{
 	(*AdvanceByteCount)(nil),     // 22: zalstore.v1.AdvanceByteCount
 	(*Mutation)(nil),             // 23: zalstore.v1.Mutation
 	(*RepairSettings)(nil),       // 24: zalstore.v1.RepairSettings
-	(*SetRootKey)(nil),           // 25: zalstore.v1.SetRootKey
-	(*RotateDataKey)(nil),        // 26: zalstore.v1.RotateDataKey
-	(*ExpireByRule)(nil),         // 27: zalstore.v1.ExpireByRule
-	(*SetLifecycleProgress)(nil), // 28: zalstore.v1.SetLifecycleProgress
-	(*SuspendLifecycles)(nil),    // 29: zalstore.v1.SuspendLifecycles
-	(*UpdateCellRecord)(nil),     // 30: zalstore.v1.UpdateCellRecord
-	(*DeliverSetting)(nil),       // 31: zalstore.v1.DeliverSetting
-	(*ConfirmSettings)(nil),      // 32: zalstore.v1.ConfirmSettings
-	(*SetClosedBucket)(nil),      // 33: zalstore.v1.SetClosedBucket
-	(*AddRevocations)(nil),       // 34: zalstore.v1.AddRevocations
-	(*JoinCells)(nil),            // 35: zalstore.v1.JoinCells
-	(*SuspendCell)(nil),          // 36: zalstore.v1.SuspendCell
-	(*FenceMoves)(nil),           // 37: zalstore.v1.FenceMoves
-	(*ReplaceSettings)(nil),      // 38: zalstore.v1.ReplaceSettings
-	(*PurgeBucket)(nil),          // 39: zalstore.v1.PurgeBucket
-	(*ResumeSlots)(nil),          // 40: zalstore.v1.ResumeSlots
-	(*Request)(nil),              // 41: zalstore.v1.Request
-	(*Owner)(nil),                // 42: zalstore.v1.Owner
-	(*Header)(nil),               // 43: zalstore.v1.Header
-	(*Condition)(nil),            // 44: zalstore.v1.Condition
-	(*Digests)(nil),              // 45: zalstore.v1.Digests
-	(*Replica)(nil),              // 46: zalstore.v1.Replica
-	(*Vote)(nil),                 // 47: zalstore.v1.Vote
-	(*DirectoryLocation)(nil),    // 48: zalstore.v1.DirectoryLocation
-	(VolumeState)(0),             // 49: zalstore.v1.VolumeState
-	(*OwnedReplica)(nil),         // 50: zalstore.v1.OwnedReplica
-	(*Mark)(nil),                 // 51: zalstore.v1.Mark
+	(*DropFormerReplicas)(nil),   // 25: zalstore.v1.DropFormerReplicas
+	(*FinishTransition)(nil),     // 26: zalstore.v1.FinishTransition
+	(*SetRootKey)(nil),           // 27: zalstore.v1.SetRootKey
+	(*RotateDataKey)(nil),        // 28: zalstore.v1.RotateDataKey
+	(*ExpireByRule)(nil),         // 29: zalstore.v1.ExpireByRule
+	(*SetLifecycleProgress)(nil), // 30: zalstore.v1.SetLifecycleProgress
+	(*SuspendLifecycles)(nil),    // 31: zalstore.v1.SuspendLifecycles
+	(*UpdateCellRecord)(nil),     // 32: zalstore.v1.UpdateCellRecord
+	(*DeliverSetting)(nil),       // 33: zalstore.v1.DeliverSetting
+	(*ConfirmSettings)(nil),      // 34: zalstore.v1.ConfirmSettings
+	(*SetClosedBucket)(nil),      // 35: zalstore.v1.SetClosedBucket
+	(*AddRevocations)(nil),       // 36: zalstore.v1.AddRevocations
+	(*JoinCells)(nil),            // 37: zalstore.v1.JoinCells
+	(*SuspendCell)(nil),          // 38: zalstore.v1.SuspendCell
+	(*FenceMoves)(nil),           // 39: zalstore.v1.FenceMoves
+	(*ReplaceSettings)(nil),      // 40: zalstore.v1.ReplaceSettings
+	(*PurgeBucket)(nil),          // 41: zalstore.v1.PurgeBucket
+	(*ResumeSlots)(nil),          // 42: zalstore.v1.ResumeSlots
+	(*Request)(nil),              // 43: zalstore.v1.Request
+	(*Owner)(nil),                // 44: zalstore.v1.Owner
+	(*Header)(nil),               // 45: zalstore.v1.Header
+	(*Condition)(nil),            // 46: zalstore.v1.Condition
+	(*Digests)(nil),              // 47: zalstore.v1.Digests
+	(*Replica)(nil),              // 48: zalstore.v1.Replica
+	(*Conversion)(nil),           // 49: zalstore.v1.Conversion
+	(*Vote)(nil),                 // 50: zalstore.v1.Vote
+	(*StripeVerification)(nil),   // 51: zalstore.v1.StripeVerification
+	(*DirectoryLocation)(nil),    // 52: zalstore.v1.DirectoryLocation
+	(VolumeState)(0),             // 53: zalstore.v1.VolumeState
+	(*OwnedReplica)(nil),         // 54: zalstore.v1.OwnedReplica
+	(*Mark)(nil),                 // 55: zalstore.v1.Mark
 }
 var file_internal_protocol_commands_proto_depIdxs = []int32{
 	3,  // 0: zalstore.v1.Command.prepare:type_name -> zalstore.v1.Prepare
@@ -2339,50 +2399,54 @@ var file_internal_protocol_commands_proto_depIdxs = []int32{
 	14, // 12: zalstore.v1.Command.check_mark:type_name -> zalstore.v1.CheckMark
 	16, // 13: zalstore.v1.Command.dismiss_mark:type_name -> zalstore.v1.DismissMark
 	15, // 14: zalstore.v1.Command.set_mark_limit:type_name -> zalstore.v1.SetMarkLimit
-	8,  // 15: zalstore.v1.Command.set_maintenance:type_name -> zalstore.v1.SetMaintenance
-	9,  // 16: zalstore.v1.Command.recount_shared_chunks:type_name -> zalstore.v1.RecountSharedChunks
-	18, // 17: zalstore.v1.Command.record_backup:type_name -> zalstore.v1.RecordBackup
-	19, // 18: zalstore.v1.Command.set_scan_progress:type_name -> zalstore.v1.ScanProgress
-	25, // 19: zalstore.v1.Command.set_root_key:type_name -> zalstore.v1.SetRootKey
-	26, // 20: zalstore.v1.Command.rotate_data_key:type_name -> zalstore.v1.RotateDataKey
-	22, // 21: zalstore.v1.Command.advance_byte_count:type_name -> zalstore.v1.AdvanceByteCount
-	27, // 22: zalstore.v1.Command.expire_by_rule:type_name -> zalstore.v1.ExpireByRule
-	28, // 23: zalstore.v1.Command.set_lifecycle_progress:type_name -> zalstore.v1.SetLifecycleProgress
-	29, // 24: zalstore.v1.Command.suspend_lifecycles:type_name -> zalstore.v1.SuspendLifecycles
-	30, // 25: zalstore.v1.Command.update_cell_record:type_name -> zalstore.v1.UpdateCellRecord
-	31, // 26: zalstore.v1.Command.deliver_setting:type_name -> zalstore.v1.DeliverSetting
-	32, // 27: zalstore.v1.Command.confirm_settings:type_name -> zalstore.v1.ConfirmSettings
-	33, // 28: zalstore.v1.Command.set_closed_bucket:type_name -> zalstore.v1.SetClosedBucket
-	34, // 29: zalstore.v1.Command.add_revocations:type_name -> zalstore.v1.AddRevocations
-	35, // 30: zalstore.v1.Command.join_cells:type_name -> zalstore.v1.JoinCells
-	36, // 31: zalstore.v1.Command.suspend_cell:type_name -> zalstore.v1.SuspendCell
-	37, // 32: zalstore.v1.Command.fence_moves:type_name -> zalstore.v1.FenceMoves
-	38, // 33: zalstore.v1.Command.replace_settings:type_name -> zalstore.v1.ReplaceSettings
-	39, // 34: zalstore.v1.Command.purge_bucket:type_name -> zalstore.v1.PurgeBucket
-	40, // 35: zalstore.v1.Command.resume_slots:type_name -> zalstore.v1.ResumeSlots
-	41, // 36: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
-	42, // 37: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
-	43, // 38: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
-	44, // 39: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
-	45, // 40: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
-	2,  // 41: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
-	46, // 42: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
-	47, // 43: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
-	41, // 44: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
-	48, // 45: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
-	49, // 46: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
-	50, // 47: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
-	51, // 48: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
-	51, // 49: zalstore.v1.RecordBackup.mark:type_name -> zalstore.v1.Mark
-	0,  // 50: zalstore.v1.ScanProgress.scan:type_name -> zalstore.v1.Scan
-	20, // 51: zalstore.v1.ScanProgress.cursor:type_name -> zalstore.v1.ScanPosition
-	21, // 52: zalstore.v1.ScanProgress.jobs:type_name -> zalstore.v1.ScanJobProgress
-	20, // 53: zalstore.v1.ScanJobProgress.end:type_name -> zalstore.v1.ScanPosition
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	25, // 15: zalstore.v1.Command.drop_former_replicas:type_name -> zalstore.v1.DropFormerReplicas
+	26, // 16: zalstore.v1.Command.finish_transition:type_name -> zalstore.v1.FinishTransition
+	8,  // 17: zalstore.v1.Command.set_maintenance:type_name -> zalstore.v1.SetMaintenance
+	9,  // 18: zalstore.v1.Command.recount_shared_chunks:type_name -> zalstore.v1.RecountSharedChunks
+	18, // 19: zalstore.v1.Command.record_backup:type_name -> zalstore.v1.RecordBackup
+	19, // 20: zalstore.v1.Command.set_scan_progress:type_name -> zalstore.v1.ScanProgress
+	27, // 21: zalstore.v1.Command.set_root_key:type_name -> zalstore.v1.SetRootKey
+	28, // 22: zalstore.v1.Command.rotate_data_key:type_name -> zalstore.v1.RotateDataKey
+	22, // 23: zalstore.v1.Command.advance_byte_count:type_name -> zalstore.v1.AdvanceByteCount
+	29, // 24: zalstore.v1.Command.expire_by_rule:type_name -> zalstore.v1.ExpireByRule
+	30, // 25: zalstore.v1.Command.set_lifecycle_progress:type_name -> zalstore.v1.SetLifecycleProgress
+	31, // 26: zalstore.v1.Command.suspend_lifecycles:type_name -> zalstore.v1.SuspendLifecycles
+	32, // 27: zalstore.v1.Command.update_cell_record:type_name -> zalstore.v1.UpdateCellRecord
+	33, // 28: zalstore.v1.Command.deliver_setting:type_name -> zalstore.v1.DeliverSetting
+	34, // 29: zalstore.v1.Command.confirm_settings:type_name -> zalstore.v1.ConfirmSettings
+	35, // 30: zalstore.v1.Command.set_closed_bucket:type_name -> zalstore.v1.SetClosedBucket
+	36, // 31: zalstore.v1.Command.add_revocations:type_name -> zalstore.v1.AddRevocations
+	37, // 32: zalstore.v1.Command.join_cells:type_name -> zalstore.v1.JoinCells
+	38, // 33: zalstore.v1.Command.suspend_cell:type_name -> zalstore.v1.SuspendCell
+	39, // 34: zalstore.v1.Command.fence_moves:type_name -> zalstore.v1.FenceMoves
+	40, // 35: zalstore.v1.Command.replace_settings:type_name -> zalstore.v1.ReplaceSettings
+	41, // 36: zalstore.v1.Command.purge_bucket:type_name -> zalstore.v1.PurgeBucket
+	42, // 37: zalstore.v1.Command.resume_slots:type_name -> zalstore.v1.ResumeSlots
+	43, // 38: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
+	44, // 39: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
+	45, // 40: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
+	46, // 41: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
+	47, // 42: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
+	2,  // 43: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
+	48, // 44: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
+	49, // 45: zalstore.v1.Prepare.conversion:type_name -> zalstore.v1.Conversion
+	50, // 46: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
+	43, // 47: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
+	51, // 48: zalstore.v1.Commit.verification:type_name -> zalstore.v1.StripeVerification
+	52, // 49: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
+	53, // 50: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
+	54, // 51: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
+	55, // 52: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
+	55, // 53: zalstore.v1.RecordBackup.mark:type_name -> zalstore.v1.Mark
+	0,  // 54: zalstore.v1.ScanProgress.scan:type_name -> zalstore.v1.Scan
+	20, // 55: zalstore.v1.ScanProgress.cursor:type_name -> zalstore.v1.ScanPosition
+	21, // 56: zalstore.v1.ScanProgress.jobs:type_name -> zalstore.v1.ScanJobProgress
+	20, // 57: zalstore.v1.ScanJobProgress.end:type_name -> zalstore.v1.ScanPosition
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_commands_proto_init() }
@@ -2394,6 +2458,7 @@ func file_internal_protocol_commands_proto_init() {
 	file_internal_protocol_encryption_proto_init()
 	file_internal_protocol_lifecycle_proto_init()
 	file_internal_protocol_mutations_proto_init()
+	file_internal_protocol_stripes_proto_init()
 	file_internal_protocol_types_proto_init()
 	file_internal_protocol_commands_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Prepare)(nil),
@@ -2411,6 +2476,8 @@ func file_internal_protocol_commands_proto_init() {
 		(*Command_CheckMark)(nil),
 		(*Command_DismissMark)(nil),
 		(*Command_SetMarkLimit)(nil),
+		(*Command_DropFormerReplicas)(nil),
+		(*Command_FinishTransition)(nil),
 		(*Command_SetMaintenance)(nil),
 		(*Command_RecountSharedChunks)(nil),
 		(*Command_RecordBackup)(nil),

@@ -175,6 +175,24 @@ func (m *Command_SetMarkLimit) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_DropFormerReplicas) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_DropFormerReplicas)(nil)
+	}
+	r := new(Command_DropFormerReplicas)
+	r.DropFormerReplicas = m.DropFormerReplicas.CloneVT()
+	return r
+}
+
+func (m *Command_FinishTransition) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_FinishTransition)(nil)
+	}
+	r := new(Command_FinishTransition)
+	r.FinishTransition = m.FinishTransition.CloneVT()
+	return r
+}
+
 func (m *Command_SetMaintenance) CloneVT() isCommand_Operation {
 	if m == nil {
 		return (*Command_SetMaintenance)(nil)
@@ -408,6 +426,7 @@ func (m *Prepare) CloneVT() *Prepare {
 	r.TransactionId = m.TransactionId
 	r.Write = m.Write.CloneVT()
 	r.Replaces = m.Replaces.CloneVT()
+	r.Conversion = m.Conversion.CloneVT()
 	if rhs := m.VolumeIds; rhs != nil {
 		tmpContainer := make([]VolumeID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -434,6 +453,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.StartLogTime = m.StartLogTime
 	r.Bucket = m.Bucket
 	r.Key = m.Key
+	r.Verification = m.Verification.CloneVT()
 	if rhs := m.Votes; rhs != nil {
 		tmpContainer := make([]*Vote, len(rhs))
 		for k, v := range rhs {
@@ -1291,6 +1311,56 @@ func (this *Command_SetMarkLimit) EqualVT(thatIface isCommand_Operation) bool {
 	return true
 }
 
+func (this *Command_DropFormerReplicas) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_DropFormerReplicas)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.DropFormerReplicas, that.DropFormerReplicas; p != q {
+		if p == nil {
+			p = &DropFormerReplicas{}
+		}
+		if q == nil {
+			q = &DropFormerReplicas{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_FinishTransition) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_FinishTransition)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.FinishTransition, that.FinishTransition; p != q {
+		if p == nil {
+			p = &FinishTransition{}
+		}
+		if q == nil {
+			q = &FinishTransition{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Command_SetMaintenance) EqualVT(thatIface isCommand_Operation) bool {
 	that, ok := thatIface.(*Command_SetMaintenance)
 	if !ok {
@@ -1850,6 +1920,9 @@ func (this *Prepare) EqualVT(that *Prepare) bool {
 	if !this.Replaces.EqualVT(that.Replaces) {
 		return false
 	}
+	if !this.Conversion.EqualVT(that.Conversion) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1890,6 +1963,9 @@ func (this *Commit) EqualVT(that *Commit) bool {
 		return false
 	}
 	if this.StartLogTime != that.StartLogTime {
+		return false
+	}
+	if !this.Verification.EqualVT(that.Verification) {
 		return false
 	}
 	if this.Bucket != that.Bucket {
@@ -2775,6 +2851,48 @@ func (m *Command_SetMarkLimit) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_DropFormerReplicas) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_DropFormerReplicas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.DropFormerReplicas != nil {
+		size, err := m.DropFormerReplicas.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_FinishTransition) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_FinishTransition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.FinishTransition != nil {
+		size, err := m.FinishTransition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Command_SetMaintenance) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3326,6 +3444,18 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Conversion != nil {
+		size, err := m.Conversion.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.Replaces != nil {
 		size, err := m.Replaces.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3422,6 +3552,18 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.Verification != nil {
+		size, err := m.Verification.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.StartLogTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartLogTime))
@@ -4656,6 +4798,30 @@ func (m *Command_SetMarkLimit) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_DropFormerReplicas) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.DropFormerReplicas != nil {
+		l = m.DropFormerReplicas.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_FinishTransition) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FinishTransition != nil {
+		l = m.FinishTransition.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Command_SetMaintenance) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4957,6 +5123,10 @@ func (m *Prepare) SizeVT() (n int) {
 		l = m.Replaces.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Conversion != nil {
+		l = m.Conversion.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4982,6 +5152,10 @@ func (m *Commit) SizeVT() (n int) {
 	}
 	if m.StartLogTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartLogTime))
+	}
+	if m.Verification != nil {
+		l = m.Verification.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Bucket)
 	if l > 0 {
@@ -6091,6 +6265,88 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &Command_SetMarkLimit{SetMarkLimit: v}
+			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropFormerReplicas", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_DropFormerReplicas); ok {
+				if err := oneof.DropFormerReplicas.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &DropFormerReplicas{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_DropFormerReplicas{DropFormerReplicas: v}
+			}
+			iNdEx = postIndex
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishTransition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_FinishTransition); ok {
+				if err := oneof.FinishTransition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &FinishTransition{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_FinishTransition{FinishTransition: v}
 			}
 			iNdEx = postIndex
 		case 50:
@@ -7425,6 +7681,42 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Conversion", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Conversion == nil {
+				m.Conversion = &Conversion{}
+			}
+			if err := m.Conversion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7575,6 +7867,42 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Verification", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Verification == nil {
+				m.Verification = &StripeVerification{}
+			}
+			if err := m.Verification.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bucket", wireType)

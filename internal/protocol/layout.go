@@ -12,14 +12,15 @@ const (
 	Replicated3 Layout = 0
 	// PutLayout is the layout of every chunk that a client writes.
 	PutLayout = Replicated3
-	// StoredLayout is the layout of every stored chunk. It marks the code that relies on there being only one: formats
-	// that record none, and estimates that derive a number of chunks from the volumes' counts of replicas.
-	StoredLayout = Replicated3
+	// LeastRedundantLayout tolerates no more missing shards than any other layout.
+	LeastRedundantLayout = Replicated3
 
 	// ReplicaCount is Replicated3.CountShards(), as a constant for tests and tools.
 	ReplicaCount = 1 + ToleratedVolumeLossCount
 	// MaxShardCount bounds CountShards for every layout in use.
-	MaxShardCount = ReplicaCount
+	MaxShardCount = MaxDataFragmentCount + MaxParityFragmentCount
+	// PutShardCount is PutLayout.CountShards(), for the arrays of code that handles no stripe or rarely does.
+	PutShardCount = ReplicaCount
 )
 
 // CountRequired returns the number of intact shards that a read needs.
@@ -43,8 +44,11 @@ func (l Layout) ComputeStorageFactor() float64 {
 }
 
 // GetLayout returns the layout of the chunk, whose Replicas are its shards.
-func (*Chunk) GetLayout() Layout {
-	return StoredLayout
+func (c *Chunk) GetLayout() Layout {
+	if c.GetStripe() == nil {
+		return Replicated3
+	}
+	return GetStripeLayout(c.Stripe)
 }
 
 // GetLayout returns the layout of the chunk that is written.

@@ -18,7 +18,7 @@ func TestZeroLayoutHasThreeReplicas(t *testing.T) {
 }
 
 func TestLayoutsInUseFitPerShard(t *testing.T) {
-	require.LessOrEqual(t, max(PutLayout.CountShards(), StoredLayout.CountShards()), MaxShardCount)
+	require.LessOrEqual(t, NewStripeLayout(MaxDataFragmentCount, MaxParityFragmentCount).CountShards(), MaxShardCount)
 }
 
 func TestMarginCountsShardsBeyondTheRequiredOnes(t *testing.T) {

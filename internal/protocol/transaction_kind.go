@@ -9,14 +9,20 @@ const (
 	KindClientWrite TransactionKind = iota + 1
 	// KindRepairCopy replaces one replica of an existing chunk (R13).
 	KindRepairCopy
+	// KindConversion replaces all replicas of an existing chunk by a stripe (R29).
+	KindConversion
 )
 
 // GetKind returns the kind of the transaction.
 func (p *Prepare) GetKind() TransactionKind {
-	if p.Replaces != nil {
+	switch {
+	case p.Conversion != nil:
+		return KindConversion
+	case p.Replaces != nil:
 		return KindRepairCopy
+	default:
+		return KindClientWrite
 	}
-	return KindClientWrite
 }
 
 // IsClientWrite reports whether the transaction belongs to a client's request. No other kind takes a key lock, stores

@@ -461,7 +461,9 @@ type Owner struct {
 	ChunkIndex uint32                 `protobuf:"varint,5,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
 	// If upload_id is 0, the text of the schema.VersionID of the object row, never "null". Without it, a replica belongs
 	// to the version that its own transaction wrote or to the null version, so a copy of any other version needs it.
-	VersionId     string `protobuf:"bytes,6,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	VersionId string `protobuf:"bytes,6,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// Set only in the footer of a fragment, and in the requests that write or report that footer. No command has it.
+	Fragment      *Fragment `protobuf:"bytes,7,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,7 +540,323 @@ func (x *Owner) GetVersionId() string {
 	return ""
 }
 
-// Replica names one copy of a chunk. A name is never reused.
+func (x *Owner) GetFragment() *Fragment {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+// Fragment describes one fragment of a stripe, so that its chunk can be recovered without the metadata.
+type Fragment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The transaction that wrote the chunk as replicas.
+	WriteTransactionId TransactionID `protobuf:"fixed64,1,opt,name=write_transaction_id,json=writeTransactionId,proto3" json:"write_transaction_id,omitempty"`
+	ChunkSize          uint32        `protobuf:"varint,2,opt,name=chunk_size,json=chunkSize,proto3" json:"chunk_size,omitempty"`
+	ChunkChecksum      uint32        `protobuf:"fixed32,3,opt,name=chunk_checksum,json=chunkChecksum,proto3" json:"chunk_checksum,omitempty"`
+	DataCount          uint32        `protobuf:"varint,4,opt,name=data_count,json=dataCount,proto3" json:"data_count,omitempty"`
+	ParityCount        uint32        `protobuf:"varint,5,opt,name=parity_count,json=parityCount,proto3" json:"parity_count,omitempty"`
+	// The data fragments precede the parity fragments.
+	Index uint32 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	// 0 for a chunk that is not encrypted.
+	RootKeyHash   uint64 `protobuf:"fixed64,7,opt,name=root_key_hash,json=rootKeyHash,proto3" json:"root_key_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fragment) Reset() {
+	*x = Fragment{}
+	mi := &file_internal_protocol_types_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fragment) ProtoMessage() {}
+
+func (x *Fragment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_types_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
+func (*Fragment) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Fragment) GetWriteTransactionId() TransactionID {
+	if x != nil {
+		return x.WriteTransactionId
+	}
+	return 0
+}
+
+func (x *Fragment) GetChunkSize() uint32 {
+	if x != nil {
+		return x.ChunkSize
+	}
+	return 0
+}
+
+func (x *Fragment) GetChunkChecksum() uint32 {
+	if x != nil {
+		return x.ChunkChecksum
+	}
+	return 0
+}
+
+func (x *Fragment) GetDataCount() uint32 {
+	if x != nil {
+		return x.DataCount
+	}
+	return 0
+}
+
+func (x *Fragment) GetParityCount() uint32 {
+	if x != nil {
+		return x.ParityCount
+	}
+	return 0
+}
+
+func (x *Fragment) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Fragment) GetRootKeyHash() uint64 {
+	if x != nil {
+		return x.RootKeyHash
+	}
+	return 0
+}
+
+// Stripe describes a chunk that is stored as fragments, any data_count of which give its bytes (R29).
+type Stripe struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	DataCount   uint32                 `protobuf:"varint,1,opt,name=data_count,json=dataCount,proto3" json:"data_count,omitempty"`
+	ParityCount uint32                 `protobuf:"varint,2,opt,name=parity_count,json=parityCount,proto3" json:"parity_count,omitempty"`
+	// By index, the ComputeChunkChecksum of each fragment.
+	FragmentChecksums []uint32 `protobuf:"fixed32,3,rep,packed,name=fragment_checksums,json=fragmentChecksums,proto3" json:"fragment_checksums,omitempty"`
+	// As in Fragment.
+	WriteTransactionId TransactionID `protobuf:"fixed64,4,opt,name=write_transaction_id,json=writeTransactionId,proto3" json:"write_transaction_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Stripe) Reset() {
+	*x = Stripe{}
+	mi := &file_internal_protocol_types_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stripe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stripe) ProtoMessage() {}
+
+func (x *Stripe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_types_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stripe.ProtoReflect.Descriptor instead.
+func (*Stripe) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Stripe) GetDataCount() uint32 {
+	if x != nil {
+		return x.DataCount
+	}
+	return 0
+}
+
+func (x *Stripe) GetParityCount() uint32 {
+	if x != nil {
+		return x.ParityCount
+	}
+	return 0
+}
+
+func (x *Stripe) GetFragmentChecksums() []uint32 {
+	if x != nil {
+		return x.FragmentChecksums
+	}
+	return nil
+}
+
+func (x *Stripe) GetWriteTransactionId() TransactionID {
+	if x != nil {
+		return x.WriteTransactionId
+	}
+	return 0
+}
+
+// StripeCounts describes the chunks that are stored as stripes.
+type StripeCounts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shapes that have a stripe, in ascending Layout.
+	Shapes []*ShapeCount `protobuf:"bytes,1,rep,name=shapes,proto3" json:"shapes,omitempty"`
+	// The stripes whose rows still name former replicas, and the size of their chunks.
+	FormerChunkCount uint64 `protobuf:"varint,2,opt,name=former_chunk_count,json=formerChunkCount,proto3" json:"former_chunk_count,omitempty"`
+	FormerChunkBytes uint64 `protobuf:"varint,3,opt,name=former_chunk_bytes,json=formerChunkBytes,proto3" json:"former_chunk_bytes,omitempty"`
+	// The placement.DomainTier under which SharedChunks has counted the stripes.
+	DomainTier    uint32 `protobuf:"varint,4,opt,name=domain_tier,json=domainTier,proto3" json:"domain_tier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StripeCounts) Reset() {
+	*x = StripeCounts{}
+	mi := &file_internal_protocol_types_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StripeCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StripeCounts) ProtoMessage() {}
+
+func (x *StripeCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_types_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StripeCounts.ProtoReflect.Descriptor instead.
+func (*StripeCounts) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StripeCounts) GetShapes() []*ShapeCount {
+	if x != nil {
+		return x.Shapes
+	}
+	return nil
+}
+
+func (x *StripeCounts) GetFormerChunkCount() uint64 {
+	if x != nil {
+		return x.FormerChunkCount
+	}
+	return 0
+}
+
+func (x *StripeCounts) GetFormerChunkBytes() uint64 {
+	if x != nil {
+		return x.FormerChunkBytes
+	}
+	return 0
+}
+
+func (x *StripeCounts) GetDomainTier() uint32 {
+	if x != nil {
+		return x.DomainTier
+	}
+	return 0
+}
+
+// ShapeCount counts the stripes of one shape.
+type ShapeCount struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	DataCount   uint32                 `protobuf:"varint,1,opt,name=data_count,json=dataCount,proto3" json:"data_count,omitempty"`
+	ParityCount uint32                 `protobuf:"varint,2,opt,name=parity_count,json=parityCount,proto3" json:"parity_count,omitempty"`
+	ChunkCount  uint64                 `protobuf:"varint,3,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	// The size of the chunks, without parity.
+	ChunkBytes    uint64 `protobuf:"varint,4,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShapeCount) Reset() {
+	*x = ShapeCount{}
+	mi := &file_internal_protocol_types_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShapeCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShapeCount) ProtoMessage() {}
+
+func (x *ShapeCount) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_types_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShapeCount.ProtoReflect.Descriptor instead.
+func (*ShapeCount) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ShapeCount) GetDataCount() uint32 {
+	if x != nil {
+		return x.DataCount
+	}
+	return 0
+}
+
+func (x *ShapeCount) GetParityCount() uint32 {
+	if x != nil {
+		return x.ParityCount
+	}
+	return 0
+}
+
+func (x *ShapeCount) GetChunkCount() uint64 {
+	if x != nil {
+		return x.ChunkCount
+	}
+	return 0
+}
+
+func (x *ShapeCount) GetChunkBytes() uint64 {
+	if x != nil {
+		return x.ChunkBytes
+	}
+	return 0
+}
+
+// Replica names one copy of a chunk, or one fragment of a stripe. A name is never reused.
 type Replica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId      VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -549,7 +867,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_protocol_types_proto_msgTypes[2]
+	mi := &file_internal_protocol_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +879,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[2]
+	mi := &file_internal_protocol_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +892,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Replica) GetVolumeId() VolumeID {
@@ -604,7 +922,7 @@ type OwnedReplica struct {
 
 func (x *OwnedReplica) Reset() {
 	*x = OwnedReplica{}
-	mi := &file_internal_protocol_types_proto_msgTypes[3]
+	mi := &file_internal_protocol_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +934,7 @@ func (x *OwnedReplica) String() string {
 func (*OwnedReplica) ProtoMessage() {}
 
 func (x *OwnedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[3]
+	mi := &file_internal_protocol_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +947,7 @@ func (x *OwnedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnedReplica.ProtoReflect.Descriptor instead.
 func (*OwnedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OwnedReplica) GetTransactionId() TransactionID {
@@ -663,6 +981,8 @@ type Chunk struct {
 	// Set by a lookup or an inventory, without bucket and key, if a damage report needs more than those to name the
 	// row: for the chunk of an upload, and for a copied replica of a version other than the null version.
 	Owner *Owner `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	// If set, replicas names the fragments by index.
+	Stripe *Stripe `protobuf:"bytes,5,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	// A chunkcipher.Header, or empty for plaintext. checksum then covers the ciphertext and its seal.
 	Encryption    []byte `protobuf:"bytes,15,opt,name=encryption,proto3" json:"encryption,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -671,7 +991,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_protocol_types_proto_msgTypes[4]
+	mi := &file_internal_protocol_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +1003,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[4]
+	mi := &file_internal_protocol_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +1016,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Chunk) GetSize() uint32 {
@@ -727,6 +1047,13 @@ func (x *Chunk) GetOwner() *Owner {
 	return nil
 }
 
+func (x *Chunk) GetStripe() *Stripe {
+	if x != nil {
+		return x.Stripe
+	}
+	return nil
+}
+
 func (x *Chunk) GetEncryption() []byte {
 	if x != nil {
 		return x.Encryption
@@ -751,7 +1078,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_protocol_types_proto_msgTypes[5]
+	mi := &file_internal_protocol_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +1090,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[5]
+	mi := &file_internal_protocol_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +1103,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Vote) GetVolumeId() VolumeID {
@@ -840,7 +1167,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_internal_protocol_types_proto_msgTypes[6]
+	mi := &file_internal_protocol_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +1179,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[6]
+	mi := &file_internal_protocol_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +1192,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Condition) GetIfMatch() string {
@@ -913,7 +1240,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_protocol_types_proto_msgTypes[7]
+	mi := &file_internal_protocol_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1252,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[7]
+	mi := &file_internal_protocol_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1265,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Header) GetName() string {
@@ -971,7 +1298,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_internal_protocol_types_proto_msgTypes[8]
+	mi := &file_internal_protocol_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1310,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[8]
+	mi := &file_internal_protocol_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1323,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Digests) GetMd5() []byte {
@@ -1056,6 +1383,8 @@ type Object struct {
 	// The key has had another version whose date is in the same second. Only in a lookup of the current version, from
 	// cluster version 2.
 	SharesSecond bool `protobuf:"varint,12,opt,name=shares_second,json=sharesSecond,proto3" json:"shares_second,omitempty"`
+	// The content has been converted to stripes, which S3 reports as the storage class STANDARD_IA.
+	IsStriped bool `protobuf:"varint,40,opt,name=is_striped,json=isStriped,proto3" json:"is_striped,omitempty"` // The remaining fields are only in a listing of versions, and need cluster version 2.
 	// The key had no version or delete marker when this one was written.
 	IsFirstVersion bool `protobuf:"varint,20,opt,name=is_first_version,json=isFirstVersion,proto3" json:"is_first_version,omitempty"`
 	// The last promotion of this version, or change of its tags while it was current. The ID sorts among version IDs.
@@ -1074,7 +1403,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_internal_protocol_types_proto_msgTypes[9]
+	mi := &file_internal_protocol_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1415,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[9]
+	mi := &file_internal_protocol_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1428,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Object) GetKey() string {
@@ -1193,6 +1522,13 @@ func (x *Object) GetSharesSecond() bool {
 	return false
 }
 
+func (x *Object) GetIsStriped() bool {
+	if x != nil {
+		return x.IsStriped
+	}
+	return false
+}
+
 func (x *Object) GetIsFirstVersion() bool {
 	if x != nil {
 		return x.IsFirstVersion
@@ -1253,7 +1589,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_internal_protocol_types_proto_msgTypes[10]
+	mi := &file_internal_protocol_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1601,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[10]
+	mi := &file_internal_protocol_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1614,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Bucket) GetName() string {
@@ -1347,7 +1683,7 @@ type BucketUsage struct {
 
 func (x *BucketUsage) Reset() {
 	*x = BucketUsage{}
-	mi := &file_internal_protocol_types_proto_msgTypes[11]
+	mi := &file_internal_protocol_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1695,7 @@ func (x *BucketUsage) String() string {
 func (*BucketUsage) ProtoMessage() {}
 
 func (x *BucketUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[11]
+	mi := &file_internal_protocol_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1708,7 @@ func (x *BucketUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketUsage.ProtoReflect.Descriptor instead.
 func (*BucketUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BucketUsage) GetObjectCount() uint64 {
@@ -1430,7 +1766,7 @@ type BucketPolicy struct {
 
 func (x *BucketPolicy) Reset() {
 	*x = BucketPolicy{}
-	mi := &file_internal_protocol_types_proto_msgTypes[12]
+	mi := &file_internal_protocol_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1778,7 @@ func (x *BucketPolicy) String() string {
 func (*BucketPolicy) ProtoMessage() {}
 
 func (x *BucketPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[12]
+	mi := &file_internal_protocol_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1791,7 @@ func (x *BucketPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketPolicy.ProtoReflect.Descriptor instead.
 func (*BucketPolicy) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BucketPolicy) GetDocument() []byte {
@@ -1491,7 +1827,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_protocol_types_proto_msgTypes[13]
+	mi := &file_internal_protocol_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1839,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[13]
+	mi := &file_internal_protocol_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1852,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Upload) GetUploadId() uint64 {
@@ -1597,7 +1933,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_protocol_types_proto_msgTypes[14]
+	mi := &file_internal_protocol_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1945,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[14]
+	mi := &file_internal_protocol_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1958,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -1673,7 +2009,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_protocol_types_proto_msgTypes[15]
+	mi := &file_internal_protocol_types_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +2021,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[15]
+	mi := &file_internal_protocol_types_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +2034,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Grant) GetBucket() string {
@@ -1735,7 +2071,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_protocol_types_proto_msgTypes[16]
+	mi := &file_internal_protocol_types_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +2083,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[16]
+	mi := &file_internal_protocol_types_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +2096,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AccessKey) GetId() string {
@@ -1810,7 +2146,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_protocol_types_proto_msgTypes[17]
+	mi := &file_internal_protocol_types_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +2158,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[17]
+	mi := &file_internal_protocol_types_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +2171,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Mark) GetClusterId() ClusterID {
@@ -1893,7 +2229,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_internal_protocol_types_proto_msgTypes[18]
+	mi := &file_internal_protocol_types_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +2241,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[18]
+	mi := &file_internal_protocol_types_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2254,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Volume) GetVolumeId() VolumeID {
@@ -2046,7 +2382,7 @@ type DirectoryLocation struct {
 
 func (x *DirectoryLocation) Reset() {
 	*x = DirectoryLocation{}
-	mi := &file_internal_protocol_types_proto_msgTypes[19]
+	mi := &file_internal_protocol_types_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2394,7 @@ func (x *DirectoryLocation) String() string {
 func (*DirectoryLocation) ProtoMessage() {}
 
 func (x *DirectoryLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[19]
+	mi := &file_internal_protocol_types_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2407,7 @@ func (x *DirectoryLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryLocation.ProtoReflect.Descriptor instead.
 func (*DirectoryLocation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DirectoryLocation) GetPath() string {
@@ -2105,7 +2441,7 @@ type SharedChunks struct {
 
 func (x *SharedChunks) Reset() {
 	*x = SharedChunks{}
-	mi := &file_internal_protocol_types_proto_msgTypes[20]
+	mi := &file_internal_protocol_types_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2453,7 @@ func (x *SharedChunks) String() string {
 func (*SharedChunks) ProtoMessage() {}
 
 func (x *SharedChunks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[20]
+	mi := &file_internal_protocol_types_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2466,7 @@ func (x *SharedChunks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedChunks.ProtoReflect.Descriptor instead.
 func (*SharedChunks) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SharedChunks) GetCount() uint64 {
@@ -2176,7 +2512,7 @@ type RepairSettings struct {
 
 func (x *RepairSettings) Reset() {
 	*x = RepairSettings{}
-	mi := &file_internal_protocol_types_proto_msgTypes[21]
+	mi := &file_internal_protocol_types_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2524,7 @@ func (x *RepairSettings) String() string {
 func (*RepairSettings) ProtoMessage() {}
 
 func (x *RepairSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[21]
+	mi := &file_internal_protocol_types_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2537,7 @@ func (x *RepairSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairSettings.ProtoReflect.Descriptor instead.
 func (*RepairSettings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RepairSettings) GetVolumeBytesPerSecond() uint64 {
@@ -2239,7 +2575,7 @@ type FileSystemUsage struct {
 
 func (x *FileSystemUsage) Reset() {
 	*x = FileSystemUsage{}
-	mi := &file_internal_protocol_types_proto_msgTypes[22]
+	mi := &file_internal_protocol_types_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2587,7 @@ func (x *FileSystemUsage) String() string {
 func (*FileSystemUsage) ProtoMessage() {}
 
 func (x *FileSystemUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[22]
+	mi := &file_internal_protocol_types_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2600,7 @@ func (x *FileSystemUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileSystemUsage.ProtoReflect.Descriptor instead.
 func (*FileSystemUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FileSystemUsage) GetCapacityBytes() uint64 {
@@ -2304,7 +2640,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\x11deadline_log_time\x18\x02 \x01(\x03R\x0fdeadlineLogTime\x122\n" +
 	"\x15has_idempotency_token\x18\x03 \x01(\bR\x13hasIdempotencyToken\x12+\n" +
-	"\x11supported_version\x18\x04 \x01(\rR\x10supportedVersion\"\xa7\x01\n" +
+	"\x11supported_version\x18\x04 \x01(\rR\x10supportedVersion\"\xda\x01\n" +
 	"\x05Owner\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
@@ -2313,19 +2649,52 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\vchunk_index\x18\x05 \x01(\rR\n" +
 	"chunkIndex\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x06 \x01(\tR\tversionId\"M\n" +
+	"version_id\x18\x06 \x01(\tR\tversionId\x121\n" +
+	"\bfragment\x18\a \x01(\v2\x15.zalstore.v1.FragmentR\bfragment\"\xfe\x01\n" +
+	"\bFragment\x120\n" +
+	"\x14write_transaction_id\x18\x01 \x01(\x06R\x12writeTransactionId\x12\x1d\n" +
+	"\n" +
+	"chunk_size\x18\x02 \x01(\rR\tchunkSize\x12%\n" +
+	"\x0echunk_checksum\x18\x03 \x01(\aR\rchunkChecksum\x12\x1d\n" +
+	"\n" +
+	"data_count\x18\x04 \x01(\rR\tdataCount\x12!\n" +
+	"\fparity_count\x18\x05 \x01(\rR\vparityCount\x12\x14\n" +
+	"\x05index\x18\x06 \x01(\rR\x05index\x12\"\n" +
+	"\rroot_key_hash\x18\a \x01(\x06R\vrootKeyHash\"\xab\x01\n" +
+	"\x06Stripe\x12\x1d\n" +
+	"\n" +
+	"data_count\x18\x01 \x01(\rR\tdataCount\x12!\n" +
+	"\fparity_count\x18\x02 \x01(\rR\vparityCount\x12-\n" +
+	"\x12fragment_checksums\x18\x03 \x03(\aR\x11fragmentChecksums\x120\n" +
+	"\x14write_transaction_id\x18\x04 \x01(\x06R\x12writeTransactionId\"\xbc\x01\n" +
+	"\fStripeCounts\x12/\n" +
+	"\x06shapes\x18\x01 \x03(\v2\x17.zalstore.v1.ShapeCountR\x06shapes\x12,\n" +
+	"\x12former_chunk_count\x18\x02 \x01(\x04R\x10formerChunkCount\x12,\n" +
+	"\x12former_chunk_bytes\x18\x03 \x01(\x04R\x10formerChunkBytes\x12\x1f\n" +
+	"\vdomain_tier\x18\x04 \x01(\rR\n" +
+	"domainTier\"\x90\x01\n" +
+	"\n" +
+	"ShapeCount\x12\x1d\n" +
+	"\n" +
+	"data_count\x18\x01 \x01(\rR\tdataCount\x12!\n" +
+	"\fparity_count\x18\x02 \x01(\rR\vparityCount\x12\x1f\n" +
+	"\vchunk_count\x18\x03 \x01(\x04R\n" +
+	"chunkCount\x12\x1f\n" +
+	"\vchunk_bytes\x18\x04 \x01(\x04R\n" +
+	"chunkBytes\"M\n" +
 	"\aReplica\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\x06R\rtransactionId\"\x98\x01\n" +
 	"\fOwnedReplica\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12(\n" +
 	"\x05owner\x18\x02 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\x127\n" +
-	"\x18is_audited_without_owner\x18\x03 \x01(\bR\x15isAuditedWithoutOwner\"\xb3\x01\n" +
+	"\x18is_audited_without_owner\x18\x03 \x01(\bR\x15isAuditedWithoutOwner\"\xe0\x01\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x120\n" +
 	"\breplicas\x18\x03 \x03(\v2\x14.zalstore.v1.ReplicaR\breplicas\x12(\n" +
-	"\x05owner\x18\x04 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\x12\x1e\n" +
+	"\x05owner\x18\x04 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\x12+\n" +
+	"\x06stripe\x18\x05 \x01(\v2\x13.zalstore.v1.StripeR\x06stripe\x12\x1e\n" +
 	"\n" +
 	"encryption\x18\x0f \x01(\fR\n" +
 	"encryption\"\xc3\x01\n" +
@@ -2351,7 +2720,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x03md5\x18\x01 \x01(\fR\x03md5\x12-\n" +
 	"\x12checksum_algorithm\x18\x02 \x01(\tR\x11checksumAlgorithm\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x122\n" +
-	"\x15checksum_is_composite\x18\x04 \x01(\bR\x13checksumIsComposite\"\xc7\x05\n" +
+	"\x15checksum_is_composite\x18\x04 \x01(\bR\x13checksumIsComposite\"\xe6\x05\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x12\n" +
@@ -2368,7 +2737,9 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x12noncurrent_unix_ms\x18\n" +
 	" \x01(\x03R\x10noncurrentUnixMs\x12(\n" +
 	"\x10promoted_unix_ms\x18\v \x01(\x03R\x0epromotedUnixMs\x12#\n" +
-	"\rshares_second\x18\f \x01(\bR\fsharesSecond\x12(\n" +
+	"\rshares_second\x18\f \x01(\bR\fsharesSecond\x12\x1d\n" +
+	"\n" +
+	"is_striped\x18( \x01(\bR\tisStriped\x12(\n" +
 	"\x10is_first_version\x18\x14 \x01(\bR\x0eisFirstVersion\x12\x1b\n" +
 	"\tchange_id\x18\x15 \x01(\tR\bchangeId\x12&\n" +
 	"\x0fchanged_unix_ms\x18\x16 \x01(\x03R\rchangedUnixMs\x12\x1a\n" +
@@ -2551,7 +2922,7 @@ func file_internal_protocol_types_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_types_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_types_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_protocol_types_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_protocol_types_proto_goTypes = []any{
 	(Code)(0),                 // 0: zalstore.v1.Code
 	(Versioning)(0),           // 1: zalstore.v1.Versioning
@@ -2559,49 +2930,56 @@ var file_internal_protocol_types_proto_goTypes = []any{
 	(MarkState)(0),            // 3: zalstore.v1.MarkState
 	(*Request)(nil),           // 4: zalstore.v1.Request
 	(*Owner)(nil),             // 5: zalstore.v1.Owner
-	(*Replica)(nil),           // 6: zalstore.v1.Replica
-	(*OwnedReplica)(nil),      // 7: zalstore.v1.OwnedReplica
-	(*Chunk)(nil),             // 8: zalstore.v1.Chunk
-	(*Vote)(nil),              // 9: zalstore.v1.Vote
-	(*Condition)(nil),         // 10: zalstore.v1.Condition
-	(*Header)(nil),            // 11: zalstore.v1.Header
-	(*Digests)(nil),           // 12: zalstore.v1.Digests
-	(*Object)(nil),            // 13: zalstore.v1.Object
-	(*Bucket)(nil),            // 14: zalstore.v1.Bucket
-	(*BucketUsage)(nil),       // 15: zalstore.v1.BucketUsage
-	(*BucketPolicy)(nil),      // 16: zalstore.v1.BucketPolicy
-	(*Upload)(nil),            // 17: zalstore.v1.Upload
-	(*Part)(nil),              // 18: zalstore.v1.Part
-	(*Grant)(nil),             // 19: zalstore.v1.Grant
-	(*AccessKey)(nil),         // 20: zalstore.v1.AccessKey
-	(*Mark)(nil),              // 21: zalstore.v1.Mark
-	(*Volume)(nil),            // 22: zalstore.v1.Volume
-	(*DirectoryLocation)(nil), // 23: zalstore.v1.DirectoryLocation
-	(*SharedChunks)(nil),      // 24: zalstore.v1.SharedChunks
-	(*RepairSettings)(nil),    // 25: zalstore.v1.RepairSettings
-	(*FileSystemUsage)(nil),   // 26: zalstore.v1.FileSystemUsage
+	(*Fragment)(nil),          // 6: zalstore.v1.Fragment
+	(*Stripe)(nil),            // 7: zalstore.v1.Stripe
+	(*StripeCounts)(nil),      // 8: zalstore.v1.StripeCounts
+	(*ShapeCount)(nil),        // 9: zalstore.v1.ShapeCount
+	(*Replica)(nil),           // 10: zalstore.v1.Replica
+	(*OwnedReplica)(nil),      // 11: zalstore.v1.OwnedReplica
+	(*Chunk)(nil),             // 12: zalstore.v1.Chunk
+	(*Vote)(nil),              // 13: zalstore.v1.Vote
+	(*Condition)(nil),         // 14: zalstore.v1.Condition
+	(*Header)(nil),            // 15: zalstore.v1.Header
+	(*Digests)(nil),           // 16: zalstore.v1.Digests
+	(*Object)(nil),            // 17: zalstore.v1.Object
+	(*Bucket)(nil),            // 18: zalstore.v1.Bucket
+	(*BucketUsage)(nil),       // 19: zalstore.v1.BucketUsage
+	(*BucketPolicy)(nil),      // 20: zalstore.v1.BucketPolicy
+	(*Upload)(nil),            // 21: zalstore.v1.Upload
+	(*Part)(nil),              // 22: zalstore.v1.Part
+	(*Grant)(nil),             // 23: zalstore.v1.Grant
+	(*AccessKey)(nil),         // 24: zalstore.v1.AccessKey
+	(*Mark)(nil),              // 25: zalstore.v1.Mark
+	(*Volume)(nil),            // 26: zalstore.v1.Volume
+	(*DirectoryLocation)(nil), // 27: zalstore.v1.DirectoryLocation
+	(*SharedChunks)(nil),      // 28: zalstore.v1.SharedChunks
+	(*RepairSettings)(nil),    // 29: zalstore.v1.RepairSettings
+	(*FileSystemUsage)(nil),   // 30: zalstore.v1.FileSystemUsage
 }
 var file_internal_protocol_types_proto_depIdxs = []int32{
-	5,  // 0: zalstore.v1.OwnedReplica.owner:type_name -> zalstore.v1.Owner
-	6,  // 1: zalstore.v1.Chunk.replicas:type_name -> zalstore.v1.Replica
-	5,  // 2: zalstore.v1.Chunk.owner:type_name -> zalstore.v1.Owner
-	12, // 3: zalstore.v1.Object.digests:type_name -> zalstore.v1.Digests
-	11, // 4: zalstore.v1.Object.headers:type_name -> zalstore.v1.Header
-	16, // 5: zalstore.v1.Bucket.policy:type_name -> zalstore.v1.BucketPolicy
-	15, // 6: zalstore.v1.Bucket.usage:type_name -> zalstore.v1.BucketUsage
-	1,  // 7: zalstore.v1.Bucket.versioning:type_name -> zalstore.v1.Versioning
-	11, // 8: zalstore.v1.Upload.headers:type_name -> zalstore.v1.Header
-	10, // 9: zalstore.v1.Upload.condition:type_name -> zalstore.v1.Condition
-	12, // 10: zalstore.v1.Part.digests:type_name -> zalstore.v1.Digests
-	19, // 11: zalstore.v1.AccessKey.grants:type_name -> zalstore.v1.Grant
-	2,  // 12: zalstore.v1.Volume.state:type_name -> zalstore.v1.VolumeState
-	3,  // 13: zalstore.v1.Volume.mark_state:type_name -> zalstore.v1.MarkState
-	23, // 14: zalstore.v1.Volume.location:type_name -> zalstore.v1.DirectoryLocation
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 0: zalstore.v1.Owner.fragment:type_name -> zalstore.v1.Fragment
+	9,  // 1: zalstore.v1.StripeCounts.shapes:type_name -> zalstore.v1.ShapeCount
+	5,  // 2: zalstore.v1.OwnedReplica.owner:type_name -> zalstore.v1.Owner
+	10, // 3: zalstore.v1.Chunk.replicas:type_name -> zalstore.v1.Replica
+	5,  // 4: zalstore.v1.Chunk.owner:type_name -> zalstore.v1.Owner
+	7,  // 5: zalstore.v1.Chunk.stripe:type_name -> zalstore.v1.Stripe
+	16, // 6: zalstore.v1.Object.digests:type_name -> zalstore.v1.Digests
+	15, // 7: zalstore.v1.Object.headers:type_name -> zalstore.v1.Header
+	20, // 8: zalstore.v1.Bucket.policy:type_name -> zalstore.v1.BucketPolicy
+	19, // 9: zalstore.v1.Bucket.usage:type_name -> zalstore.v1.BucketUsage
+	1,  // 10: zalstore.v1.Bucket.versioning:type_name -> zalstore.v1.Versioning
+	15, // 11: zalstore.v1.Upload.headers:type_name -> zalstore.v1.Header
+	14, // 12: zalstore.v1.Upload.condition:type_name -> zalstore.v1.Condition
+	16, // 13: zalstore.v1.Part.digests:type_name -> zalstore.v1.Digests
+	23, // 14: zalstore.v1.AccessKey.grants:type_name -> zalstore.v1.Grant
+	2,  // 15: zalstore.v1.Volume.state:type_name -> zalstore.v1.VolumeState
+	3,  // 16: zalstore.v1.Volume.mark_state:type_name -> zalstore.v1.MarkState
+	27, // 17: zalstore.v1.Volume.location:type_name -> zalstore.v1.DirectoryLocation
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_types_proto_init() }
@@ -2615,7 +2993,7 @@ func file_internal_protocol_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_types_proto_rawDesc), len(file_internal_protocol_types_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   23,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -137,7 +137,11 @@ type ReadRequest struct {
 	// Lets the reply's payload leave TLS if the replica is encrypted (R25).
 	IsCiphertext bool `protobuf:"varint,6,opt,name=is_ciphertext,json=isCiphertext,proto3" json:"is_ciphertext,omitempty"`
 	// The caller verifies the blocks' tags, so such a payload needs no MAC.
-	VerifiesTags  bool `protobuf:"varint,7,opt,name=verifies_tags,json=verifiesTags,proto3" json:"verifies_tags,omitempty"`
+	VerifiesTags bool `protobuf:"varint,7,opt,name=verifies_tags,json=verifiesTags,proto3" json:"verifies_tags,omitempty"`
+	// A fragment is refused without it, because it verifies against its own footer and would pass for a chunk (R29).
+	AcceptsFragment bool `protobuf:"varint,14,opt,name=accepts_fragment,json=acceptsFragment,proto3" json:"accepts_fragment,omitempty"`
+	// Reads the whole replica from the disk, past every cache, and verifies it.
+	IsUncached    bool `protobuf:"varint,15,opt,name=is_uncached,json=isUncached,proto3" json:"is_uncached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +221,20 @@ func (x *ReadRequest) GetIsCiphertext() bool {
 func (x *ReadRequest) GetVerifiesTags() bool {
 	if x != nil {
 		return x.VerifiesTags
+	}
+	return false
+}
+
+func (x *ReadRequest) GetAcceptsFragment() bool {
+	if x != nil {
+		return x.AcceptsFragment
+	}
+	return false
+}
+
+func (x *ReadRequest) GetIsUncached() bool {
+	if x != nil {
+		return x.IsUncached
 	}
 	return false
 }
@@ -635,6 +653,9 @@ type CopyRequest struct {
 	// The copy may use all free space, because its chunk has one readable replica or it replaces one of the receiver's
 	// own (R26).
 	MayFillVolume bool `protobuf:"varint,30,opt,name=may_fill_volume,json=mayFillVolume,proto3" json:"may_fill_volume,omitempty"`
+	// Set if the copy replaces a fragment of this stripe. sources are then fragments too, and the replaced one is copied
+	// as it is if it comes first. With stage.owner.fragment but without this field, the fragment is computed from replicas.
+	StripedChunk  *Chunk `protobuf:"bytes,41,opt,name=striped_chunk,json=stripedChunk,proto3" json:"striped_chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,6 +725,85 @@ func (x *CopyRequest) GetMayFillVolume() bool {
 	return false
 }
 
+func (x *CopyRequest) GetStripedChunk() *Chunk {
+	if x != nil {
+		return x.StripedChunk
+	}
+	return nil
+}
+
+// VerifyStripeRequest makes the receiver read every fragment from its disk, and compare it with the encoding of the
+// verified chunk (R29).
+type VerifyStripeRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	VolumeId  VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	// Its stripe has no fragment_checksums before the conversion has committed.
+	Chunk *Chunk `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// One for each fragment.
+	Sources       []*CopySource `protobuf:"bytes,4,rep,name=sources,proto3" json:"sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyStripeRequest) Reset() {
+	*x = VerifyStripeRequest{}
+	mi := &file_internal_protocol_volume_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyStripeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyStripeRequest) ProtoMessage() {}
+
+func (x *VerifyStripeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_volume_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyStripeRequest.ProtoReflect.Descriptor instead.
+func (*VerifyStripeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *VerifyStripeRequest) GetClusterId() ClusterID {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *VerifyStripeRequest) GetVolumeId() VolumeID {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *VerifyStripeRequest) GetChunk() *Chunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *VerifyStripeRequest) GetSources() []*CopySource {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
 // ExtendCopiesRequest restarts CopyTimeout for those of the copies that are still reading their sources.
 type ExtendCopiesRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -716,7 +816,7 @@ type ExtendCopiesRequest struct {
 
 func (x *ExtendCopiesRequest) Reset() {
 	*x = ExtendCopiesRequest{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[10]
+	mi := &file_internal_protocol_volume_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +828,7 @@ func (x *ExtendCopiesRequest) String() string {
 func (*ExtendCopiesRequest) ProtoMessage() {}
 
 func (x *ExtendCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[10]
+	mi := &file_internal_protocol_volume_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +841,7 @@ func (x *ExtendCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendCopiesRequest.ProtoReflect.Descriptor instead.
 func (*ExtendCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExtendCopiesRequest) GetClusterId() ClusterID {
@@ -774,7 +874,7 @@ type ExtendCopiesResponse struct {
 
 func (x *ExtendCopiesResponse) Reset() {
 	*x = ExtendCopiesResponse{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[11]
+	mi := &file_internal_protocol_volume_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +886,7 @@ func (x *ExtendCopiesResponse) String() string {
 func (*ExtendCopiesResponse) ProtoMessage() {}
 
 func (x *ExtendCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[11]
+	mi := &file_internal_protocol_volume_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +899,7 @@ func (x *ExtendCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendCopiesResponse.ProtoReflect.Descriptor instead.
 func (*ExtendCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExtendCopiesResponse) GetIsAnyReading() bool {
@@ -825,7 +925,7 @@ type CheckReplicasRequest struct {
 
 func (x *CheckReplicasRequest) Reset() {
 	*x = CheckReplicasRequest{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[12]
+	mi := &file_internal_protocol_volume_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +937,7 @@ func (x *CheckReplicasRequest) String() string {
 func (*CheckReplicasRequest) ProtoMessage() {}
 
 func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[12]
+	mi := &file_internal_protocol_volume_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +950,7 @@ func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CheckReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckReplicasRequest) GetClusterId() ClusterID {
@@ -901,7 +1001,7 @@ type CheckReplicasResponse struct {
 
 func (x *CheckReplicasResponse) Reset() {
 	*x = CheckReplicasResponse{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[13]
+	mi := &file_internal_protocol_volume_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1013,7 @@ func (x *CheckReplicasResponse) String() string {
 func (*CheckReplicasResponse) ProtoMessage() {}
 
 func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[13]
+	mi := &file_internal_protocol_volume_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1026,7 @@ func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasResponse.ProtoReflect.Descriptor instead.
 func (*CheckReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckReplicasResponse) GetEpoch() uint64 {
@@ -964,7 +1064,7 @@ type ListReplicasRequest struct {
 
 func (x *ListReplicasRequest) Reset() {
 	*x = ListReplicasRequest{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[14]
+	mi := &file_internal_protocol_volume_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1076,7 @@ func (x *ListReplicasRequest) String() string {
 func (*ListReplicasRequest) ProtoMessage() {}
 
 func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[14]
+	mi := &file_internal_protocol_volume_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1089,7 @@ func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ListReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListReplicasRequest) GetClusterId() ClusterID {
@@ -1040,7 +1140,7 @@ type ListReplicasResponse struct {
 
 func (x *ListReplicasResponse) Reset() {
 	*x = ListReplicasResponse{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[15]
+	mi := &file_internal_protocol_volume_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1152,7 @@ func (x *ListReplicasResponse) String() string {
 func (*ListReplicasResponse) ProtoMessage() {}
 
 func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[15]
+	mi := &file_internal_protocol_volume_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1165,7 @@ func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ListReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListReplicasResponse) GetTransactionIds() []TransactionID {
@@ -1122,7 +1222,7 @@ type ReadOwnersRequest struct {
 
 func (x *ReadOwnersRequest) Reset() {
 	*x = ReadOwnersRequest{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[16]
+	mi := &file_internal_protocol_volume_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1234,7 @@ func (x *ReadOwnersRequest) String() string {
 func (*ReadOwnersRequest) ProtoMessage() {}
 
 func (x *ReadOwnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[16]
+	mi := &file_internal_protocol_volume_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1247,7 @@ func (x *ReadOwnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOwnersRequest.ProtoReflect.Descriptor instead.
 func (*ReadOwnersRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadOwnersRequest) GetClusterId() ClusterID {
@@ -1183,7 +1283,7 @@ type ReadOwnersResponse struct {
 
 func (x *ReadOwnersResponse) Reset() {
 	*x = ReadOwnersResponse{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[17]
+	mi := &file_internal_protocol_volume_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1295,7 @@ func (x *ReadOwnersResponse) String() string {
 func (*ReadOwnersResponse) ProtoMessage() {}
 
 func (x *ReadOwnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[17]
+	mi := &file_internal_protocol_volume_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1308,7 @@ func (x *ReadOwnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOwnersResponse.ProtoReflect.Descriptor instead.
 func (*ReadOwnersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadOwnersResponse) GetReplicas() []*OwnedReplica {
@@ -1236,7 +1336,7 @@ type EndRetentionRequest struct {
 
 func (x *EndRetentionRequest) Reset() {
 	*x = EndRetentionRequest{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[18]
+	mi := &file_internal_protocol_volume_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1348,7 @@ func (x *EndRetentionRequest) String() string {
 func (*EndRetentionRequest) ProtoMessage() {}
 
 func (x *EndRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[18]
+	mi := &file_internal_protocol_volume_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1361,7 @@ func (x *EndRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRetentionRequest.ProtoReflect.Descriptor instead.
 func (*EndRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EndRetentionRequest) GetClusterId() ClusterID {
@@ -1293,7 +1393,7 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"\fis_read_soon\x18\x06 \x01(\bR\n" +
 	"isReadSoon\x12'\n" +
 	"\x0fneeds_signature\x18\a \x01(\bR\x0eneedsSignature\x12\x12\n" +
-	"\x04seal\x18\x14 \x01(\fR\x04seal\"\xfc\x01\n" +
+	"\x04seal\x18\x14 \x01(\fR\x04seal\"\xc8\x02\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1304,7 +1404,10 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"\vblock_count\x18\x05 \x01(\rR\n" +
 	"blockCount\x12#\n" +
 	"\ris_ciphertext\x18\x06 \x01(\bR\fisCiphertext\x12#\n" +
-	"\rverifies_tags\x18\a \x01(\bR\fverifiesTags\"7\n" +
+	"\rverifies_tags\x18\a \x01(\bR\fverifiesTags\x12)\n" +
+	"\x10accepts_fragment\x18\x0e \x01(\bR\x0facceptsFragment\x12\x1f\n" +
+	"\vis_uncached\x18\x0f \x01(\bR\n" +
+	"isUncached\"7\n" +
 	"\fReadResponse\x12'\n" +
 	"\x0fblock_checksums\x18\x01 \x01(\fR\x0eblockChecksums\"w\n" +
 	"\x10PollVotesRequest\x12\x1d\n" +
@@ -1338,13 +1441,20 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"\n" +
 	"CopySource\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12.\n" +
-	"\areplica\x18\x02 \x01(\v2\x14.zalstore.v1.ReplicaR\areplica\"\xd2\x01\n" +
+	"\areplica\x18\x02 \x01(\v2\x14.zalstore.v1.ReplicaR\areplica\"\x8b\x02\n" +
 	"\vCopyRequest\x12/\n" +
 	"\x05stage\x18\x01 \x01(\v2\x19.zalstore.v1.StageRequestR\x05stage\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x121\n" +
 	"\asources\x18\x03 \x03(\v2\x17.zalstore.v1.CopySourceR\asources\x12#\n" +
 	"\ris_ciphertext\x18( \x01(\bR\fisCiphertext\x12&\n" +
-	"\x0fmay_fill_volume\x18\x1e \x01(\bR\rmayFillVolume\"z\n" +
+	"\x0fmay_fill_volume\x18\x1e \x01(\bR\rmayFillVolume\x127\n" +
+	"\rstriped_chunk\x18) \x01(\v2\x12.zalstore.v1.ChunkR\fstripedChunk\"\xae\x01\n" +
+	"\x13VerifyStripeRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
+	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12(\n" +
+	"\x05chunk\x18\x03 \x01(\v2\x12.zalstore.v1.ChunkR\x05chunk\x121\n" +
+	"\asources\x18\x04 \x03(\v2\x17.zalstore.v1.CopySourceR\asources\"z\n" +
 	"\x13ExtendCopiesRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1408,7 +1518,7 @@ func file_internal_protocol_volume_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_volume_proto_rawDescData
 }
 
-var file_internal_protocol_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_protocol_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_protocol_volume_proto_goTypes = []any{
 	(*StageRequest)(nil),          // 0: zalstore.v1.StageRequest
 	(*ReadRequest)(nil),           // 1: zalstore.v1.ReadRequest
@@ -1420,43 +1530,48 @@ var file_internal_protocol_volume_proto_goTypes = []any{
 	(*QueueRange)(nil),            // 7: zalstore.v1.QueueRange
 	(*CopySource)(nil),            // 8: zalstore.v1.CopySource
 	(*CopyRequest)(nil),           // 9: zalstore.v1.CopyRequest
-	(*ExtendCopiesRequest)(nil),   // 10: zalstore.v1.ExtendCopiesRequest
-	(*ExtendCopiesResponse)(nil),  // 11: zalstore.v1.ExtendCopiesResponse
-	(*CheckReplicasRequest)(nil),  // 12: zalstore.v1.CheckReplicasRequest
-	(*CheckReplicasResponse)(nil), // 13: zalstore.v1.CheckReplicasResponse
-	(*ListReplicasRequest)(nil),   // 14: zalstore.v1.ListReplicasRequest
-	(*ListReplicasResponse)(nil),  // 15: zalstore.v1.ListReplicasResponse
-	(*ReadOwnersRequest)(nil),     // 16: zalstore.v1.ReadOwnersRequest
-	(*ReadOwnersResponse)(nil),    // 17: zalstore.v1.ReadOwnersResponse
-	(*EndRetentionRequest)(nil),   // 18: zalstore.v1.EndRetentionRequest
-	nil,                           // 19: zalstore.v1.PollVotesResponse.VotesEntry
-	nil,                           // 20: zalstore.v1.ListReplicasResponse.RetainedSizesEntry
-	nil,                           // 21: zalstore.v1.ReadOwnersResponse.ChunkChecksumsEntry
-	(*Owner)(nil),                 // 22: zalstore.v1.Owner
-	(*Mark)(nil),                  // 23: zalstore.v1.Mark
-	(*Replica)(nil),               // 24: zalstore.v1.Replica
-	(*RecordedVolume)(nil),        // 25: zalstore.v1.RecordedVolume
-	(*OwnedReplica)(nil),          // 26: zalstore.v1.OwnedReplica
-	(*Vote)(nil),                  // 27: zalstore.v1.Vote
+	(*VerifyStripeRequest)(nil),   // 10: zalstore.v1.VerifyStripeRequest
+	(*ExtendCopiesRequest)(nil),   // 11: zalstore.v1.ExtendCopiesRequest
+	(*ExtendCopiesResponse)(nil),  // 12: zalstore.v1.ExtendCopiesResponse
+	(*CheckReplicasRequest)(nil),  // 13: zalstore.v1.CheckReplicasRequest
+	(*CheckReplicasResponse)(nil), // 14: zalstore.v1.CheckReplicasResponse
+	(*ListReplicasRequest)(nil),   // 15: zalstore.v1.ListReplicasRequest
+	(*ListReplicasResponse)(nil),  // 16: zalstore.v1.ListReplicasResponse
+	(*ReadOwnersRequest)(nil),     // 17: zalstore.v1.ReadOwnersRequest
+	(*ReadOwnersResponse)(nil),    // 18: zalstore.v1.ReadOwnersResponse
+	(*EndRetentionRequest)(nil),   // 19: zalstore.v1.EndRetentionRequest
+	nil,                           // 20: zalstore.v1.PollVotesResponse.VotesEntry
+	nil,                           // 21: zalstore.v1.ListReplicasResponse.RetainedSizesEntry
+	nil,                           // 22: zalstore.v1.ReadOwnersResponse.ChunkChecksumsEntry
+	(*Owner)(nil),                 // 23: zalstore.v1.Owner
+	(*Mark)(nil),                  // 24: zalstore.v1.Mark
+	(*Replica)(nil),               // 25: zalstore.v1.Replica
+	(*Chunk)(nil),                 // 26: zalstore.v1.Chunk
+	(*RecordedVolume)(nil),        // 27: zalstore.v1.RecordedVolume
+	(*OwnedReplica)(nil),          // 28: zalstore.v1.OwnedReplica
+	(*Vote)(nil),                  // 29: zalstore.v1.Vote
 }
 var file_internal_protocol_volume_proto_depIdxs = []int32{
-	22, // 0: zalstore.v1.StageRequest.owner:type_name -> zalstore.v1.Owner
-	19, // 1: zalstore.v1.PollVotesResponse.votes:type_name -> zalstore.v1.PollVotesResponse.VotesEntry
-	23, // 2: zalstore.v1.DecisionsRequest.mark:type_name -> zalstore.v1.Mark
+	23, // 0: zalstore.v1.StageRequest.owner:type_name -> zalstore.v1.Owner
+	20, // 1: zalstore.v1.PollVotesResponse.votes:type_name -> zalstore.v1.PollVotesResponse.VotesEntry
+	24, // 2: zalstore.v1.DecisionsRequest.mark:type_name -> zalstore.v1.Mark
 	7,  // 3: zalstore.v1.DeleteReplicasRequest.queue_ranges:type_name -> zalstore.v1.QueueRange
-	24, // 4: zalstore.v1.CopySource.replica:type_name -> zalstore.v1.Replica
+	25, // 4: zalstore.v1.CopySource.replica:type_name -> zalstore.v1.Replica
 	0,  // 5: zalstore.v1.CopyRequest.stage:type_name -> zalstore.v1.StageRequest
 	8,  // 6: zalstore.v1.CopyRequest.sources:type_name -> zalstore.v1.CopySource
-	20, // 7: zalstore.v1.ListReplicasResponse.retained_sizes:type_name -> zalstore.v1.ListReplicasResponse.RetainedSizesEntry
-	25, // 8: zalstore.v1.ListReplicasResponse.recorded_volumes:type_name -> zalstore.v1.RecordedVolume
-	26, // 9: zalstore.v1.ReadOwnersResponse.replicas:type_name -> zalstore.v1.OwnedReplica
-	21, // 10: zalstore.v1.ReadOwnersResponse.chunk_checksums:type_name -> zalstore.v1.ReadOwnersResponse.ChunkChecksumsEntry
-	27, // 11: zalstore.v1.PollVotesResponse.VotesEntry.value:type_name -> zalstore.v1.Vote
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	26, // 7: zalstore.v1.CopyRequest.striped_chunk:type_name -> zalstore.v1.Chunk
+	26, // 8: zalstore.v1.VerifyStripeRequest.chunk:type_name -> zalstore.v1.Chunk
+	8,  // 9: zalstore.v1.VerifyStripeRequest.sources:type_name -> zalstore.v1.CopySource
+	21, // 10: zalstore.v1.ListReplicasResponse.retained_sizes:type_name -> zalstore.v1.ListReplicasResponse.RetainedSizesEntry
+	27, // 11: zalstore.v1.ListReplicasResponse.recorded_volumes:type_name -> zalstore.v1.RecordedVolume
+	28, // 12: zalstore.v1.ReadOwnersResponse.replicas:type_name -> zalstore.v1.OwnedReplica
+	22, // 13: zalstore.v1.ReadOwnersResponse.chunk_checksums:type_name -> zalstore.v1.ReadOwnersResponse.ChunkChecksumsEntry
+	29, // 14: zalstore.v1.PollVotesResponse.VotesEntry.value:type_name -> zalstore.v1.Vote
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_volume_proto_init() }
@@ -1472,7 +1587,7 @@ func file_internal_protocol_volume_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_volume_proto_rawDesc), len(file_internal_protocol_volume_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

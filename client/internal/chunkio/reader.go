@@ -98,7 +98,7 @@ func (r *Reader) readReplicas(
 	ctx context.Context, blocks BlockRange, silenceTimeout time.Duration, omitsMAC bool,
 ) (*buffer.Buffer, error) {
 	replicas, size, damagedCount, hasMismatch := blocks.Chunk.Replicas, blocks.End-blocks.Start, 0, false
-	healths := make([]*retry.Health, 0, protocol.MaxShardCount)
+	healths := make([]*retry.Health, 0, protocol.PutShardCount)
 	for _, replica := range replicas {
 		healths = append(healths, r.volumes.getHealth(replica.VolumeId))
 	}

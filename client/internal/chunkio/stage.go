@@ -37,9 +37,9 @@ type staging struct {
 	pendingVolumeIDs []protocol.VolumeID
 	votes            []*protocol.Vote
 	// timedVotes is parallel to votes.
-	timedVotes [protocol.MaxShardCount]timedVote
+	timedVotes [protocol.PutShardCount]timedVote
 	// calls and deliveryTimes are parallel to placement.Volumes. deliveryTimes is nil until its probes start.
-	calls         [protocol.MaxShardCount]rpc.Call
+	calls         [protocol.PutShardCount]rpc.Call
 	deliveryTimes []atomic.Pointer[time.Time]
 	// abandonedVolumeIDs did not vote in time.
 	abandonedVolumeIDs []protocol.VolumeID

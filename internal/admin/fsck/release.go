@@ -32,7 +32,7 @@ func (s *RetainedSummary) CheckRelease(isForced bool) error {
 		return fmt.Errorf("nothing was erased: the retained replicas may be the missing copies of %s with fewer than %d; "+
 			"drain or replace dead volumes, run 'zalstore fsck --repair' and 'zalstore status --wait 1h', "+
 			"and repeat the command",
-			english.Plural(s.UnderreplicatedKeyCount, "key", ""), protocol.StoredLayout.CountShards())
+			english.Plural(s.UnderreplicatedKeyCount, "key", ""), protocol.PutLayout.CountShards())
 	case isForced:
 		return nil
 	case len(s.Unsearched) > 0:

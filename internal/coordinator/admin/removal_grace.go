@@ -20,7 +20,7 @@ func (s *Service) checkGraceEnded(request *protocol.RemoveVolumeRequest, unreach
 			missingCount++
 		}
 	}
-	margin := protocol.StoredLayout.ComputeMarginWithout(missingCount)
+	margin := protocol.LeastRedundantLayout.ComputeMarginWithout(missingCount)
 	if !margin.IsCritical() || !request.IsWaiting && !current.GetVolume(id).IsLive {
 		return nil
 	}

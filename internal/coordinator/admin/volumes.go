@@ -60,7 +60,7 @@ func (s *Service) checkDrain(id protocol.VolumeID) error {
 	err := liveness.NewSnapshot(remaining).CheckPuts("active and live", isUsable)
 	// Draining the volumes that are gone is how an operator ends an outage in which puts are refused.
 	activeCount := len(slices.DeleteFunc(remaining, func(volume *liveness.Volume) bool { return !volume.IsActive() }))
-	if err == nil || !current.GetVolume(id).IsLive && activeCount >= protocol.StoredLayout.CountShards() {
+	if err == nil || !current.GetVolume(id).IsLive && activeCount >= protocol.PutLayout.CountShards() {
 		return nil
 	}
 	return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "volume %d cannot be drained: without it, %v", id, err)

@@ -76,7 +76,7 @@ func (c Cluster) ComputeHeadroom() (domainName string, headroomBytes int64) {
 		activeCount, spareBytes = activeCount+1, spareBytes+freeBytes
 	}
 	for _, id := range slices.Sorted(maps.Keys(domains)) {
-		if lost := domains[id]; activeCount-lost.activeCount >= protocol.StoredLayout.CountShards() &&
+		if lost := domains[id]; activeCount-lost.activeCount >= protocol.PutLayout.CountShards() &&
 			(domainName == "" || spareBytes-lost.lossBytes < headroomBytes) {
 			domainName, headroomBytes = lost.name, spareBytes-lost.lossBytes
 		}
@@ -89,7 +89,7 @@ func (c Cluster) ComputeHeadroom() (domainName string, headroomBytes int64) {
 func (c Cluster) CheckDrain(id protocol.VolumeID) error {
 	remains := func(volume *liveness.Volume) bool { return volume.IsActive() && volume.VolumeId != id }
 	isInDomain := func(volume *liveness.Volume) bool { return c.getDomainID(volume) == c.Domains.GetDomainID(id) }
-	staysInDomain := c.CountDomains(remains) == protocol.StoredLayout.CountShards() &&
+	staysInDomain := c.CountDomains(remains) == protocol.PutLayout.CountShards() &&
 		slices.ContainsFunc(c.Volumes, func(volume *liveness.Volume) bool { return remains(volume) && isInDomain(volume) })
 	var requiredBytes, freeBytes int64
 	meanReplicaBytes := c.computeMeanReplicaBytes()
@@ -130,7 +130,7 @@ func (c Cluster) CanCompleteRepair() bool {
 		}
 	}
 	domainCount := c.CountDomains(func(volume *liveness.Volume) bool { return volume.IsWritable })
-	return spareBytes >= 0 && writableCount >= protocol.StoredLayout.CountShards() &&
+	return spareBytes >= 0 && writableCount >= protocol.PutLayout.CountShards() &&
 		domainCount >= min(c.Domains.Count(), 2)
 }
 

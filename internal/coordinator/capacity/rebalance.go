@@ -53,7 +53,7 @@ func (c Cluster) SelectRebalanceSources() map[protocol.VolumeID]bool {
 		}
 	}
 	// A domain that has its share of every chunk can take no replica from another, however empty it is.
-	shardCount := protocol.StoredLayout.CountShards()
+	shardCount := protocol.PutLayout.CountShards()
 	replicasPerDomain := uint64(max(shardCount+1-c.Domains.Count(), 1))
 	maxDomainCount := totalCount / uint64(shardCount) * replicasPerDomain
 	sourceIDs := map[protocol.VolumeID]bool{}

@@ -83,7 +83,7 @@ func (c *Counter) countMissingReplicas(isMissing func(*liveness.Volume) bool) mi
 		result.maxVolumeCount = max(result.maxVolumeCount, count)
 	}
 	// The counters are not read atomically, and rounding up keeps a missing replica from counting as 0.
-	shardCount := uint64(protocol.StoredLayout.CountShards())
+	shardCount := uint64(protocol.PutLayout.CountShards())
 	result.totalChunkCount = (totalCount + shardCount - 1) / shardCount
 	result.needsScan = result.unreadableCount < totalCount && canShareChunk(c.Store, volumes, result.unreadableIDs)
 	return result
@@ -93,10 +93,10 @@ func (c *Counter) countMissingReplicas(isMissing func(*liveness.Volume) bool) mi
 func (m missingReplicas) countChunks(scanned, damage overlap) *protocol.ChunkCounts {
 	missingCount := m.unreadableCount + m.damagedCount
 	// A critical chunk lacks at least redundantCount replicas, and an unreadable one more than that.
-	redundantCount := uint64(protocol.StoredLayout.CountRedundant())
+	redundantCount := uint64(protocol.PutLayout.CountRedundant())
 	// There is no other way for so many replicas to be missing.
 	minUnreadableCount := (missingCount - min(missingCount, redundantCount*m.totalChunkCount)) /
-		uint64(protocol.StoredLayout.CountRequired())
+		uint64(protocol.PutLayout.CountRequired())
 	unreadableCount := max(scanned.unreadableCount+damage.unreadableCount, minUnreadableCount)
 	unreadableCount = min(unreadableCount, missingCount/(redundantCount+1))
 	criticalCount := max(scanned.criticalCount+damage.criticalCount, unreadableCount)

@@ -73,7 +73,7 @@ func (m *Manager) countMaintenanceOnlyChunks() uint64 {
 			volumeCount++
 		}
 	}
-	if protocol.StoredLayout.ComputeMarginWithout(volumeCount).IsReadable() {
+	if protocol.LeastRedundantLayout.ComputeMarginWithout(volumeCount).IsReadable() {
 		m.maintenanceOnlyCount.CompareAndSwap(chunkCount, 0)
 		return 0
 	}

@@ -13,7 +13,7 @@ import (
 
 // hasEnoughDomains reports whether no chunk needs to share a failure domain.
 func hasEnoughDomains(volumes *liveness.Snapshot) bool {
-	return placement.CanSeparate(protocol.StoredLayout, volumes.Domains.Count())
+	return placement.CanSeparate(protocol.PutLayout, volumes.Domains.Count())
 }
 
 // canShareChunk reports whether two of the volumes ids may hold replicas of one chunk.
@@ -32,7 +32,7 @@ func (c *copier) findSeparationWork() copyWork {
 		return volume.IsServing && volume.IsActive()
 	}
 	if !shared.IsCounted || shared.Count == 0 ||
-		!placement.CanSeparate(protocol.StoredLayout, volumes.CountDomains(isInService)) {
+		!placement.CanSeparate(protocol.PutLayout, volumes.CountDomains(isInService)) {
 		return copyWork{}
 	}
 	return copyWork{backlog: shared.Count}

@@ -93,7 +93,9 @@ type State struct {
 	RepairSettings *protocol.RepairSettings `protobuf:"bytes,10,opt,name=repair_settings,json=repairSettings,proto3" json:"repair_settings,omitempty"`
 	// Absent before cluster version 1.
 	SharedChunks *protocol.SharedChunks `protobuf:"bytes,20,opt,name=shared_chunks,json=sharedChunks,proto3" json:"shared_chunks,omitempty"`
-	LastTaskId   uint64                 `protobuf:"varint,11,opt,name=last_task_id,json=lastTaskId,proto3" json:"last_task_id,omitempty"`
+	// Absent while there is no stripe.
+	Stripes    *protocol.StripeCounts `protobuf:"bytes,40,opt,name=stripes,proto3" json:"stripes,omitempty"`
+	LastTaskId uint64                 `protobuf:"varint,11,opt,name=last_task_id,json=lastTaskId,proto3" json:"last_task_id,omitempty"`
 	// The number of versions that empty objects have taken since the raise.
 	EmptyVersionCount uint64 `protobuf:"varint,80,opt,name=empty_version_count,json=emptyVersionCount,proto3" json:"empty_version_count,omitempty"`
 	// The last schema.VersionID.Counter.
@@ -229,6 +231,13 @@ func (x *State) GetRepairSettings() *protocol.RepairSettings {
 func (x *State) GetSharedChunks() *protocol.SharedChunks {
 	if x != nil {
 		return x.SharedChunks
+	}
+	return nil
+}
+
+func (x *State) GetStripes() *protocol.StripeCounts {
+	if x != nil {
+		return x.Stripes
 	}
 	return nil
 }
@@ -1190,7 +1199,7 @@ var File_internal_metadata_metadatapb_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\n" +
-	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xc4\t\n" +
+	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xf9\t\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -1203,7 +1212,8 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x10access_key_count\x18\t \x01(\rR\x0eaccessKeyCount\x12D\n" +
 	"\x0frepair_settings\x18\n" +
 	" \x01(\v2\x1b.zalstore.v1.RepairSettingsR\x0erepairSettings\x12>\n" +
-	"\rshared_chunks\x18\x14 \x01(\v2\x19.zalstore.v1.SharedChunksR\fsharedChunks\x12 \n" +
+	"\rshared_chunks\x18\x14 \x01(\v2\x19.zalstore.v1.SharedChunksR\fsharedChunks\x123\n" +
+	"\astripes\x18( \x01(\v2\x19.zalstore.v1.StripeCountsR\astripes\x12 \n" +
 	"\flast_task_id\x18\v \x01(\x04R\n" +
 	"lastTaskId\x12.\n" +
 	"\x13empty_version_count\x18P \x01(\x04R\x11emptyVersionCount\x120\n" +
@@ -1329,32 +1339,34 @@ var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
 	(*ByteCount)(nil),               // 12: zalstore.metadata.v1.ByteCount
 	(*protocol.RepairSettings)(nil), // 13: zalstore.v1.RepairSettings
 	(*protocol.SharedChunks)(nil),   // 14: zalstore.v1.SharedChunks
-	(*protocol.ScanProgress)(nil),   // 15: zalstore.v1.ScanProgress
-	(*protocol.Prepare)(nil),        // 16: zalstore.v1.Prepare
-	(*protocol.Bucket)(nil),         // 17: zalstore.v1.Bucket
-	(*protocol.Upload)(nil),         // 18: zalstore.v1.Upload
-	(*protocol.Outcome)(nil),        // 19: zalstore.v1.Outcome
-	(*protocol.Part)(nil),           // 20: zalstore.v1.Part
+	(*protocol.StripeCounts)(nil),   // 15: zalstore.v1.StripeCounts
+	(*protocol.ScanProgress)(nil),   // 16: zalstore.v1.ScanProgress
+	(*protocol.Prepare)(nil),        // 17: zalstore.v1.Prepare
+	(*protocol.Bucket)(nil),         // 18: zalstore.v1.Bucket
+	(*protocol.Upload)(nil),         // 19: zalstore.v1.Upload
+	(*protocol.Outcome)(nil),        // 20: zalstore.v1.Outcome
+	(*protocol.Part)(nil),           // 21: zalstore.v1.Part
 }
 var file_internal_metadata_metadatapb_records_proto_depIdxs = []int32{
 	4,  // 0: zalstore.metadata.v1.State.open_generation:type_name -> zalstore.metadata.v1.Generation
 	13, // 1: zalstore.metadata.v1.State.repair_settings:type_name -> zalstore.v1.RepairSettings
 	14, // 2: zalstore.metadata.v1.State.shared_chunks:type_name -> zalstore.v1.SharedChunks
-	15, // 3: zalstore.metadata.v1.State.scans:type_name -> zalstore.v1.ScanProgress
-	16, // 4: zalstore.metadata.v1.Delta.prepared:type_name -> zalstore.v1.Prepare
-	17, // 5: zalstore.metadata.v1.Bucket.description:type_name -> zalstore.v1.Bucket
-	18, // 6: zalstore.metadata.v1.Upload.description:type_name -> zalstore.v1.Upload
-	0,  // 7: zalstore.metadata.v1.Upload.phase:type_name -> zalstore.metadata.v1.UploadPhase
-	19, // 8: zalstore.metadata.v1.Upload.completion:type_name -> zalstore.v1.Outcome
-	20, // 9: zalstore.metadata.v1.Part.description:type_name -> zalstore.v1.Part
-	10, // 10: zalstore.metadata.v1.Task.expiry_check:type_name -> zalstore.metadata.v1.ExpiryCheck
-	11, // 11: zalstore.metadata.v1.Task.sweep:type_name -> zalstore.metadata.v1.Sweep
-	9,  // 12: zalstore.metadata.v1.Task.feed_trim:type_name -> zalstore.metadata.v1.FeedTrim
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 3: zalstore.metadata.v1.State.stripes:type_name -> zalstore.v1.StripeCounts
+	16, // 4: zalstore.metadata.v1.State.scans:type_name -> zalstore.v1.ScanProgress
+	17, // 5: zalstore.metadata.v1.Delta.prepared:type_name -> zalstore.v1.Prepare
+	18, // 6: zalstore.metadata.v1.Bucket.description:type_name -> zalstore.v1.Bucket
+	19, // 7: zalstore.metadata.v1.Upload.description:type_name -> zalstore.v1.Upload
+	0,  // 8: zalstore.metadata.v1.Upload.phase:type_name -> zalstore.metadata.v1.UploadPhase
+	20, // 9: zalstore.metadata.v1.Upload.completion:type_name -> zalstore.v1.Outcome
+	21, // 10: zalstore.metadata.v1.Part.description:type_name -> zalstore.v1.Part
+	10, // 11: zalstore.metadata.v1.Task.expiry_check:type_name -> zalstore.metadata.v1.ExpiryCheck
+	11, // 12: zalstore.metadata.v1.Task.sweep:type_name -> zalstore.metadata.v1.Sweep
+	9,  // 13: zalstore.metadata.v1.Task.feed_trim:type_name -> zalstore.metadata.v1.FeedTrim
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_records_proto_init() }

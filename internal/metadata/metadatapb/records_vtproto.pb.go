@@ -35,6 +35,7 @@ func (m *State) CloneVT() *State {
 	r.AccessKeyCount = m.AccessKeyCount
 	r.RepairSettings = m.RepairSettings.CloneVT()
 	r.SharedChunks = m.SharedChunks.CloneVT()
+	r.Stripes = m.Stripes.CloneVT()
 	r.LastTaskId = m.LastTaskId
 	r.EmptyVersionCount = m.EmptyVersionCount
 	r.LastVersionCounter = m.LastVersionCounter
@@ -429,6 +430,9 @@ func (this *State) EqualVT(that *State) bool {
 		return false
 	}
 	if this.LastBackupLogTime != that.LastBackupLogTime {
+		return false
+	}
+	if !this.Stripes.EqualVT(that.Stripes) {
 		return false
 	}
 	if string(this.RootKey) != string(that.RootKey) {
@@ -1026,6 +1030,18 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.Stripes != nil {
+		size, err := m.Stripes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.LastBackupLogTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBackupLogTime))
@@ -1940,6 +1956,10 @@ func (m *State) SizeVT() (n int) {
 	if m.LastBackupLogTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastBackupLogTime))
 	}
+	if m.Stripes != nil {
+		l = m.Stripes.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	l = len(m.RootKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2701,6 +2721,42 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stripes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Stripes == nil {
+				m.Stripes = &protocol.StripeCounts{}
+			}
+			if err := m.Stripes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RootKey", wireType)

@@ -23,9 +23,11 @@ type ReplicaName struct {
 //	uvarint          size
 //	4 bytes          checksum, little-endian
 //	optional fields  only in TableChunk; an object row has them at its own end
+//
+// In the row of a stripe, the 3 names are its former replicas, or have volume ID 0 once those are dropped.
 type ChunkRow struct {
 	WriteID  protocol.TransactionID
-	Replicas protocol.PerShard[ReplicaName]
+	Replicas ShardNames
 	Size     uint32
 	Checksum uint32
 	// encryption is zero for plaintext.
@@ -36,9 +38,8 @@ type ChunkRow struct {
 func NewChunkRow(prepare *protocol.Prepare) ChunkRow {
 	chunk := ChunkRow{WriteID: prepare.TransactionId, Size: prepare.Write.Size, Checksum: prepare.Write.Checksum}
 	copy(chunk.encryption[:], prepare.Write.Encryption)
-	chunk.Replicas.Layout = prepare.Write.GetLayout()
 	for index, volumeID := range prepare.VolumeIds {
-		chunk.Replicas.List()[index] = ReplicaName{VolumeID: volumeID, TransactionID: prepare.TransactionId}
+		chunk.Replicas.replicas[index] = ReplicaName{VolumeID: volumeID, TransactionID: prepare.TransactionId}
 	}
 	return chunk
 }
@@ -52,41 +53,48 @@ func (c *ChunkRow) getEncryption() chunkcipher.Header {
 
 // AppendTo appends the value of a row of TableChunk.
 func (c *ChunkRow) AppendTo(buffer []byte) []byte {
-	return appendOptionalField(c.appendPrefix(buffer), tagEncryption, c.getEncryption())
+	return c.appendStripeField(appendOptionalField(c.appendPrefix(buffer), tagEncryption, c.getEncryption()))
 }
 
 func (c *ChunkRow) appendPrefix(buffer []byte) []byte {
 	buffer = appendTransactionID(buffer, c.WriteID)
-	for _, replica := range c.Replicas.List() {
-		tag := uint64(replica.VolumeID) << 1
-		if replica.TransactionID == c.WriteID {
-			buffer = binary.AppendUvarint(buffer, tag)
-		} else {
-			buffer = appendTransactionID(binary.AppendUvarint(buffer, tag|1), replica.TransactionID)
-		}
+	for _, replica := range &c.Replicas.replicas {
+		buffer = appendReplicaName(buffer, replica, c.WriteID)
 	}
 	return binary.LittleEndian.AppendUint32(binary.AppendUvarint(buffer, uint64(c.Size)), c.Checksum)
 }
 
+// appendReplicaName omits the transaction ID of name if it is defaultID.
+func appendReplicaName(buffer []byte, name ReplicaName, defaultID protocol.TransactionID) []byte {
+	tag := uint64(name.VolumeID) << 1
+	if name.TransactionID == defaultID {
+		return binary.AppendUvarint(buffer, tag)
+	}
+	return appendTransactionID(binary.AppendUvarint(buffer, tag|1), name.TransactionID)
+}
+
+func (d *decoder) readReplicaName(defaultID protocol.TransactionID) ReplicaName {
+	tag := d.readUvarint()
+	if tag&1 != 0 {
+		defaultID = d.readTransactionID()
+	}
+	return ReplicaName{protocol.VolumeID(tag >> 1), defaultID}
+}
+
 func (c *ChunkRow) readFrom(d *decoder) {
 	c.WriteID = d.readTransactionID()
-	c.Replicas.Layout = protocol.StoredLayout
-	replicas := c.Replicas.List()
-	for index := range replicas {
-		tag := d.readUvarint()
-		replicas[index] = ReplicaName{protocol.VolumeID(tag >> 1), c.WriteID}
-		if tag&1 != 0 {
-			replicas[index].TransactionID = d.readTransactionID()
-		}
+	for index := range c.Replicas.replicas {
+		c.Replicas.replicas[index] = d.readReplicaName(c.WriteID)
 	}
 	c.Size, c.Checksum = uint32(d.readUvarint()), d.readUint32()
 }
 
 // GetVolumes returns the volumes of the replicas.
-func (c *ChunkRow) GetVolumes() protocol.PerShard[protocol.VolumeID] {
-	ids := protocol.PerShard[protocol.VolumeID]{Layout: c.Replicas.Layout}
+func (c *ChunkRow) GetVolumes() (ids protocol.PerShard[protocol.VolumeID]) {
+	ids.Layout = c.Replicas.Layout
+	list := ids.List()
 	for index, replica := range c.Replicas.List() {
-		ids.List()[index] = replica.VolumeID
+		list[index] = replica.VolumeID
 	}
 	return ids
 }
@@ -96,6 +104,7 @@ func (c *ChunkRow) FindVolume(volumeID protocol.VolumeID) int {
 	return slices.IndexFunc(c.Replicas.List(), func(replica ReplicaName) bool { return replica.VolumeID == volumeID })
 }
 
+// HasReplica is false for a former replica.
 func (c *ChunkRow) HasReplica(name ReplicaName) bool {
 	return slices.Contains(c.Replicas.List(), name)
 }
@@ -107,10 +116,13 @@ func (c *ChunkRow) HasCopiedReplica() bool {
 
 // ToMessage builds the message and its children in one allocation.
 func (c *ChunkRow) ToMessage() *protocol.Chunk {
+	if c.IsStripe() {
+		return c.toStripeMessage()
+	}
 	var storage struct {
 		chunk      protocol.Chunk
-		replicas   [protocol.MaxShardCount]protocol.Replica
-		pointers   [protocol.MaxShardCount]*protocol.Replica
+		replicas   [protocol.PutShardCount]protocol.Replica
+		pointers   [protocol.PutShardCount]*protocol.Replica
 		encryption [chunkcipher.HeaderBytes]byte
 	}
 	if c.getEncryption() != nil {
@@ -123,7 +135,7 @@ func (c *ChunkRow) ToMessage() *protocol.Chunk {
 		storage.pointers[index] = replica
 	}
 	storage.chunk.Size, storage.chunk.Checksum = c.Size, c.Checksum
-	storage.chunk.Replicas = storage.pointers[:c.Replicas.Layout.CountShards()]
+	storage.chunk.Replicas = storage.pointers[:]
 	return &storage.chunk
 }
 

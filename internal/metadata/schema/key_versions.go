@@ -91,7 +91,8 @@ func (k *KeyVersions) FindOwnerVersion(ownerVersionID string, replicaID protocol
 	}
 	if replicaID != 0 {
 		isReplica := func(name ReplicaName) bool { return name.TransactionID == replicaID }
-		if slices.ContainsFunc(k.Current.Chunk.Replicas.List(), isReplica) {
+		if slices.ContainsFunc(k.Current.Chunk.Replicas.List(), isReplica) ||
+			slices.ContainsFunc(k.Current.Chunk.ListFormerReplicas(), isReplica) {
 			return k.Current
 		}
 		if version := k.GetVersion(VersionID{TransactionID: replicaID}); version.Kind != ObjectAbsent {

@@ -58,6 +58,8 @@ type ObjectRow struct {
 	encodedHeaders      []byte
 	// IsEncryptedUpload means that the kind is ObjectUploaded and that all chunks are encrypted.
 	IsEncryptedUpload bool
+	// IsStripedUpload means that the kind is ObjectUploaded and that its chunks have been converted to stripes.
+	IsStripedUpload bool
 	// EmptyVersion is the version of an ObjectEmpty, or 0 if that was written at cluster version 0.
 	EmptyVersion uint64
 	// SharesSecond is protocol.Object.SharesSecond. A delete marker passes it on to the next version.
@@ -88,7 +90,7 @@ func (o *ObjectRow) AppendTo(buffer []byte) []byte {
 	}
 	version, encryption := byte(objectRowVersion1), o.Chunk.getEncryption()
 	if encryption != nil || o.IsEncryptedUpload || o.EmptyVersion != 0 || o.versionFields != (versionFields{}) ||
-		o.hasHistory() || o.SharesSecond {
+		o.hasHistory() || o.SharesSecond || o.IsStriped() {
 		version = objectRowVersion2
 	}
 	buffer = append(buffer, version<<objectKindBits|byte(o.Kind))
@@ -119,7 +121,15 @@ func (o *ObjectRow) AppendTo(buffer []byte) []byte {
 	if buffer = o.appendHistoryField(o.appendVersionField(buffer)); o.SharesSecond {
 		buffer = append(buffer, tagSharesSecond, 0)
 	}
+	if buffer = o.Chunk.appendStripeField(buffer); o.IsStripedUpload {
+		buffer = append(buffer, tagStripedUpload, 0)
+	}
 	return buffer
+}
+
+// IsStriped is protocol.Object.IsStriped.
+func (o *ObjectRow) IsStriped() bool {
+	return o.IsStripedUpload || o.Chunk.IsStripe()
 }
 
 func readObjectKind(d *decoder) (kind ObjectKind, version uint64) {
@@ -217,7 +227,7 @@ func (o *ObjectRow) ToMessage() *protocol.Object {
 	digests.ChecksumAlgorithm, digests.ChecksumIsComposite = o.checksumAlgorithm, o.checksumIsComposite
 	object.Version = o.getStoredID()
 	object.Size, object.ModifiedUnixMs, object.PartCount = o.Size, o.modifiedUnixMillis, o.PartCount
-	object.Digests = digests
+	object.Digests, object.IsStriped = digests, o.IsStriped()
 	object.IsEncrypted = o.IsEncryptedUpload || o.Chunk.getEncryption() != nil
 	object.IsDeleteMarker, object.NoncurrentUnixMs = o.IsDeleteMarker, o.NoncurrentUnixMillis
 	if o.Versioning != protocol.Versioning_VERSIONING_UNSET || !o.IsLatest() {

@@ -23,6 +23,10 @@ const (
 	tagHistory = 6
 	// tagSharesSecond is empty, and stands for ObjectRow.SharesSecond.
 	tagSharesSecond = 7
+	// tagStripe has the stripeField.
+	tagStripe = 8
+	// tagStripedUpload is empty, and stands for ObjectRow.IsStripedUpload.
+	tagStripedUpload = 9
 )
 
 // appendOptionalField omits an empty value.
@@ -52,6 +56,9 @@ func (d *decoder) readOptionalFields(object *ObjectRow, chunk *ChunkRow) {
 		case tag == tagHistory && object != nil && object.decodeHistoryField(value):
 		case tag == tagSharesSecond && object != nil && len(value) == 0:
 			object.SharesSecond = true
+		case tag == tagStripe && (object == nil || object.Kind == ObjectSingleChunk) && chunk.decodeStripeField(value):
+		case tag == tagStripedUpload && object != nil && len(value) == 0:
+			object.IsStripedUpload = true
 		default:
 			d.remaining = nil
 			d.err = fmt.Errorf("%w: row has a field with tag %d and %d bytes", ErrUnknownFormat, tag, len(value))

@@ -158,6 +158,16 @@ var commandTable = []*operation{
 		apply: (*Machine).resumeSlots, validate: validateResumption, minVersion: protocol.ClusterVersion3,
 	}),
 
+	defineCommand((*protocol.Command).GetDropFormerReplicas, rule[*protocol.DropFormerReplicas]{
+		scope: scopeCell,
+		apply: (*Machine).dropFormerReplicas, validate: validateDrop,
+		describeWrite: writeNoObject[*protocol.DropFormerReplicas], minVersion: protocol.ClusterVersion3,
+	}),
+	defineCommand((*protocol.Command).GetFinishTransition, rule[*protocol.FinishTransition]{
+		scope: scopeKey,
+		apply: (*Machine).finishTransition, validate: validateTransitionFinish,
+		describeWrite: describeTransitionFinish, minVersion: protocol.ClusterVersion3,
+	}),
 	defineMutation((*protocol.Mutation).GetCreateBucket, rule[*protocol.CreateBucket]{
 		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.CreateBucket](SettingBucket),
 		apply: (*Machine).createBucket, validate: validateBucketCreation,

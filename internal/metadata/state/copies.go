@@ -6,23 +6,27 @@ import (
 )
 
 // decideCopy swaps one replica name in the owner row for the copy's, if the row still holds that name and its volumes
-// stay distinct (R13).
+// stay distinct (R13). The copy of a fragment keeps its index, and must have its checksum.
 func (m *Machine) decideCopy(
 	prepare *protocol.Prepare, votes []*protocol.Vote,
 ) (outcome *protocol.Outcome, isCommitted bool) {
-	if refusal := m.checkVotes(prepare, votes); refusal != nil {
-		return refusal, false
-	}
 	id, write := prepare.TransactionId, prepare.Write
 	replaced := schema.ReplicaName{VolumeID: prepare.Replaces.VolumeId, TransactionID: prepare.Replaces.TransactionId}
 	chunk, hasChunk := m.getChunk(write.Owner)
+	index, checksum := chunk.FindVolume(replaced.VolumeID), write.Checksum
+	if chunk.IsStripe() && index >= 0 {
+		checksum = chunk.GetShardChecksum(index)
+	}
+	if refusal := m.checkVotes(prepare, votes, func(int) uint32 { return checksum }); refusal != nil {
+		return refusal, false
+	}
 	if !hasChunk || !chunk.HasReplica(replaced) {
 		return newAborted(id, "its owner does not hold the replica to replace"), false
 	}
 	if chunk.Size != write.Size || chunk.Checksum != write.Checksum {
 		return newAborted(id, "its size or checksum differs from its owner's"), false
 	}
-	index, destination := chunk.FindVolume(replaced.VolumeID), prepare.VolumeIds[0]
+	destination := prepare.VolumeIds[0]
 	if destination != replaced.VolumeID && chunk.FindVolume(destination) >= 0 {
 		return newAborted(id, "its destination holds another replica of the chunk"), false
 	}
@@ -30,7 +34,7 @@ func (m *Machine) decideCopy(
 		return refusal, false
 	}
 	m.countRemovedChunk(chunk.GetVolumes())
-	chunk.Replicas.List()[index] = schema.ReplicaName{VolumeID: destination, TransactionID: id}
+	chunk.Replicas.Replace(index, schema.ReplicaName{VolumeID: destination, TransactionID: id})
 	m.countAddedChunk(chunk.GetVolumes())
 	m.setChunk(write.Owner, &chunk)
 	m.releaseReplica(replaced, schema.QueueAfterGrace)

@@ -10,13 +10,28 @@ func (m *Machine) releaseChunk(chunk *schema.ChunkRow, kind schema.QueueKind) {
 	for _, name := range chunk.Replicas.List() {
 		m.releaseReplica(name, kind)
 	}
+	if chunk.IsStripe() {
+		m.releaseFormerReplicas(chunk, kind)
+		m.countStripe(chunk, -1)
+	}
 }
 
-// releaseReplica queues a replica for deletion. Every name that leaves an owner row passes through it.
 func (m *Machine) releaseReplica(name schema.ReplicaName, kind schema.QueueKind) {
-	counters, b := m.volumes.changeCounters(name.VolumeID), m.batch
+	m.queueDeletion(name, m.uncountReplica(name), kind)
+}
+
+// uncountReplica hides a replica from repair, and returns the counters of its volume.
+func (m *Machine) uncountReplica(name schema.ReplicaName) *schema.VolumeCounters {
+	counters := m.volumes.changeCounters(name.VolumeID)
 	counters.ReplicaCount--
 	m.clearDamage(name, counters)
+	return counters
+}
+
+// queueDeletion takes the counters of the volume of name. Every name that leaves an owner row passes through it,
+// unless its volume has been removed.
+func (m *Machine) queueDeletion(name schema.ReplicaName, counters *schema.VolumeCounters, kind schema.QueueKind) {
+	b := m.batch
 	queue := &counters.Queues[kind]
 	b.scratch = schema.AppendQueueEntry(b.scratch[:0], name.TransactionID, m.logTime)
 	b.replaceKnown(schema.MakeQueueKey(name.VolumeID, kind, queue.Tail), nil, b.scratch)

@@ -49,6 +49,10 @@ func (m *Machine) checkCopyDomains(prepare *protocol.Prepare, chunk *schema.Chun
 		m.volumes.getDomains().AllowsCopy(ids, replacedID, destinationID) {
 		return nil
 	}
+	if chunk.IsStripe() {
+		return newAborted(prepare.TransactionId, fmt.Sprintf(
+			"the failure domain of volume %d would hold over %d fragments", destinationID, ids.Layout.CountRedundant()))
+	}
 	return newAborted(prepare.TransactionId, fmt.Sprintf(
 		"replacing volume %d with %d would leave the chunk on %v in one failure domain",
 		replacedID,
@@ -84,7 +88,7 @@ func (m *Machine) observeVolumeChange(v *volume, previous *protocol.Volume) {
 	m.volumes.domains = nil
 	hasMoved := protocol.NormalizeFailureDomain(previous.FailureDomain) !=
 		protocol.NormalizeFailureDomain(v.description.FailureDomain)
-	if hasMoved && m.state.SharedChunks != nil && v.counters.ReplicaCount > 0 {
+	if m.updateDomainTier() || hasMoved && m.state.SharedChunks != nil && v.counters.ReplicaCount > 0 {
 		m.startRecount()
 	}
 }

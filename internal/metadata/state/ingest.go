@@ -18,5 +18,5 @@ func (m *Machine) AddIngestedCounts(bucketName string, replicaCounts []uint64) {
 		totalCount += count
 	}
 	b := m.buckets.byName[bucketName]
-	m.buckets.changeUsage(b).ObjectCount += totalCount / uint64(protocol.StoredLayout.CountShards())
+	m.buckets.changeUsage(b).ObjectCount += totalCount / uint64(protocol.PutLayout.CountShards())
 }

@@ -102,6 +102,7 @@ func (m *Machine) sweepRow(key, value []byte, wasVisible bool) {
 		}
 		if chunk, hasChunk := schema.DecodeChunk(m.batch, key, value); hasChunk {
 			m.releaseChunk(&chunk, kind)
+			m.rowBudget -= chunk.ComputeReleaseCost() - 1
 		}
 		m.batch.deleteKnown(key, value)
 	case schema.TablePart, schema.TableEvent:

@@ -94,7 +94,7 @@ func (m *Machine) commitTransaction(commit *protocol.Commit) *protocol.Outcome {
 		}
 		return newAborted(commit.TransactionId, "it is not in doubt")
 	}
-	outcome, isCommitted := m.decideTransaction(prepare, commit.Votes)
+	outcome, isCommitted := m.decideTransaction(prepare, commit)
 	if isCommitted {
 		m.recordVotes(prepare, commit.Votes)
 	}
@@ -103,14 +103,16 @@ func (m *Machine) commitTransaction(commit *protocol.Commit) *protocol.Outcome {
 }
 
 func (m *Machine) decideTransaction(
-	prepare *protocol.Prepare, votes []*protocol.Vote,
+	prepare *protocol.Prepare, commit *protocol.Commit,
 ) (outcome *protocol.Outcome, isCommitted bool) {
 	//exhaustive:enforce
 	switch prepare.GetKind() {
 	case protocol.KindClientWrite:
-		return m.decideWrite(prepare, votes)
+		return m.decideWrite(prepare, commit.Votes)
 	case protocol.KindRepairCopy:
-		return m.decideCopy(prepare, votes)
+		return m.decideCopy(prepare, commit.Votes)
+	case protocol.KindConversion:
+		return m.decideConversion(prepare, commit)
 	}
 	return newAborted(prepare.TransactionId, "its kind has no commit rule"), false
 }
@@ -126,7 +128,7 @@ func (m *Machine) decideWrite(
 	if refusal := m.checkSenderVersion("gateway or client", write.Request.SupportedVersion); refusal != nil {
 		return refusal, false
 	}
-	if refusal := m.checkVotes(prepare, votes); refusal != nil {
+	if refusal := m.checkVotes(prepare, votes, func(int) uint32 { return write.Checksum }); refusal != nil {
 		return refusal, false // An abort is not the request's outcome (R5).
 	}
 	if refusal := m.checkRootKey(prepare); refusal != nil {
@@ -152,6 +154,9 @@ func (m *Machine) validatePrepare(prepare *protocol.Prepare) error {
 	if write.GetOwner() == nil {
 		return errors.New("transaction has no owner")
 	}
+	if write.Owner.Fragment != nil {
+		return errors.New("owner of the transaction describes a fragment")
+	}
 	if err := validateRange("chunk size", write.Size, 1, protocol.MaxChunkBytes); err != nil {
 		return err
 	}
@@ -161,6 +166,8 @@ func (m *Machine) validatePrepare(prepare *protocol.Prepare) error {
 		return m.validateClientWrite(prepare)
 	case protocol.KindRepairCopy:
 		return validateVolumeIDs(prepare.VolumeIds, 1)
+	case protocol.KindConversion:
+		return validateConversion(prepare)
 	}
 	return fmt.Errorf("transaction kind %d has no validation rule", prepare.GetKind())
 }

@@ -39,7 +39,7 @@ func (m *Machine) checkVolumeTransition(v *volume, next protocol.VolumeState) *p
 			activeCount++
 		}
 	}
-	if shardCount := protocol.StoredLayout.CountShards(); activeCount < shardCount {
+	if shardCount := m.state.Stripes.CountRequiredVolumes(); activeCount < shardCount {
 		return newRefusal(protocol.Code_PRECONDITION_FAILED,
 			"draining volume %d would leave %d active volumes, but every chunk needs %d",
 			id, activeCount, shardCount)

@@ -18,8 +18,11 @@ func findVote(votes []*protocol.Vote, volumeID protocol.VolumeID) *protocol.Vote
 }
 
 // checkVotes returns a refusal unless every volume of prepare has voted for its bytes in its current epoch (R2, R12).
-func (m *Machine) checkVotes(prepare *protocol.Prepare, votes []*protocol.Vote) *protocol.Outcome {
-	for _, id := range prepare.VolumeIds {
+// getChecksum takes an index of prepare.VolumeIds.
+func (m *Machine) checkVotes(
+	prepare *protocol.Prepare, votes []*protocol.Vote, getChecksum func(index int) uint32,
+) *protocol.Outcome {
+	for index, id := range prepare.VolumeIds {
 		var problem string
 		switch v, vote := m.volumes.find(id), findVote(votes, id); {
 		case v == nil || v.description.State == protocol.VolumeState_VOLUME_REMOVED:
@@ -36,8 +39,8 @@ func (m *Machine) checkVotes(prepare *protocol.Prepare, votes []*protocol.Vote) 
 			problem = "has seen changes that the metadata lacks"
 		case v.description.NeedsAudit:
 			problem = "needs an audit"
-		case vote.Checksum != prepare.Write.Checksum:
-			problem = fmt.Sprintf("voted for checksum %08x, expected %08x", vote.Checksum, prepare.Write.Checksum)
+		case vote.Checksum != getChecksum(index):
+			problem = fmt.Sprintf("voted for checksum %08x, expected %08x", vote.Checksum, getChecksum(index))
 		default:
 			continue
 		}
