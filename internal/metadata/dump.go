@@ -97,7 +97,7 @@ func (r *reader) describeRow(key, value []byte) dumpedRow {
 		return dumpedRow{"revoked_key", dumpedFields{"id": string(key[1:])}, nil}
 	case schema.TableChunk:
 		chunk, _ := schema.DecodeChunk(r, key, value)
-		return dumpedRow{"chunk", describeOwner(key), protocol.JSONMessage{Message: chunk.ToMessage()}}
+		return dumpedRow{"chunk", describeOwner(key), describeChunkRow(&chunk)}
 	case schema.TableDamaged:
 		return dumpedRow{"damaged", describeReplica(key), describeOwner(value)}
 	case schema.TableTerm:
@@ -183,6 +183,7 @@ func (r *reader) describeObject(key, value []byte) dumpedFields {
 	switch row.Kind {
 	case schema.ObjectSingleChunk:
 		fields["chunk"] = protocol.JSONMessage{Message: row.Chunk.ToMessage()}
+		describeFormerReplicas(fields, &row.Chunk)
 	case schema.ObjectUploaded:
 		fields["upload_id"] = protocol.FormatUploadID(row.UploadID)
 	}

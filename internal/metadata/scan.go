@@ -131,7 +131,8 @@ func (s chunkSelector) appendSelections(
 		page = append(page, selected)
 	}
 	for _, job := range s.jobsByVolume[0] {
-		if job.Select(ids) {
+		if job.MaxConversionIndex == 0 && job.Select(ids) ||
+			chunk.GetConversionIndex() != 0 && chunk.GetConversionIndex() <= job.MaxConversionIndex {
 			addJob(job)
 		}
 	}

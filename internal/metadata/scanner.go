@@ -21,6 +21,9 @@ type ScanJob struct {
 	// VolumeID, if not 0, takes the place of Select: it selects the chunks with a replica on that volume, at a cost per
 	// row that does not grow with the number of such jobs.
 	VolumeID protocol.VolumeID
+	// MaxConversionIndex, if not 0, takes the place of Select too: it selects the stripes that still have former
+	// replicas, and whose conversion has at most this log index.
+	MaxConversionIndex uint64
 	// Select is called once for each chunk, also for those of removed uploads. It must not block.
 	Select func(placement.ChunkVolumes) bool
 	// Visit is called for each selected chunk, unless its upload has been removed. It may block, which delays every
