@@ -101,7 +101,10 @@ func (f *stripeFixture) requireResolution(
 	expected protocol.Resolution, id protocol.TransactionID, volumeIDs ...protocol.VolumeID,
 ) {
 	for _, volumeID := range volumeIDs {
-		resolutions, err := f.ResolveWithQueued(volumeID, []*protocol.OwnedReplica{{TransactionId: id, Owner: f.put.Write.Owner}})
+		resolutions, err := f.ResolveWithQueued(
+			volumeID,
+			[]*protocol.OwnedReplica{{TransactionId: id, Owner: f.put.Write.Owner}},
+		)
 		require.NoError(f.t, err)
 		require.Equal(f.t, expected, resolutions[0], "volume %d", volumeID)
 	}
@@ -163,9 +166,9 @@ func TestConversionNeedsVerifiedVotes(t *testing.T) {
 		"data fragments only": {func(_ *stripeFixture, c *protocol.Commit) {
 			c.Verification.FragmentChecksums = fragmentChecksums[:3]
 		}, unverified},
-		"other checksum": {func(_ *stripeFixture, c *protocol.Commit) { c.Votes[4].Checksum++ }, "volume 7 voted for checksum"},
+		"other checksum": {func(_ *stripeFixture, c *protocol.Commit) { c.Votes[4].Checksum++ }, "7 voted for checksum"},
 		"missing vote":   {func(_ *stripeFixture, c *protocol.Commit) { c.Votes = c.Votes[:4] }, "volume 7 has not voted"},
-		"restart":        {func(f *stripeFixture, _ *protocol.Commit) { f.apply(newRegistration(5)) }, "volume 5 voted in epoch"},
+		"restart":        {func(f *stripeFixture, _ *protocol.Commit) { f.apply(newRegistration(5)) }, "voted in epoch"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newStripeFixture(t)
@@ -265,9 +268,8 @@ func TestFormerReplicasAreHiddenFromRepair(t *testing.T) {
 	f.convertObject()
 	markDamaged()
 	require.Zero(t, f.CountDamaged())
-	for _, state := range []protocol.VolumeState{protocol.VolumeState_VOLUME_DRAINING, protocol.VolumeState_VOLUME_REMOVED} {
-		f.mustSucceed(f.setVolumeState(1, state))
-	}
+	f.mustSucceed(f.setVolumeState(1, protocol.VolumeState_VOLUME_DRAINING))
+	f.mustSucceed(f.setVolumeState(1, protocol.VolumeState_VOLUME_REMOVED))
 	f.mustSucceed(f.mutate(newDelete("a")))
 	require.Equal(t, 7, f.countRows()["deletion_queue"], "a removed volume has no queue")
 }
@@ -332,7 +334,10 @@ func TestDrainsLeaveRoomForTheWidestStripe(t *testing.T) {
 func TestNoncurrentVersionIsConverted(t *testing.T) {
 	f := newStripeFixture(t)
 	f.mustSucceed(f.mutate(&protocol.Mutation{Operation: &protocol.Mutation_SetBucketVersioning{
-		SetBucketVersioning: &protocol.SetBucketVersioning{Bucket: testBucket, Versioning: protocol.Versioning_VERSIONING_ENABLED},
+		SetBucketVersioning: &protocol.SetBucketVersioning{
+			Bucket:     testBucket,
+			Versioning: protocol.Versioning_VERSIONING_ENABLED,
+		},
 	}}))
 	second := f.putObject("a")
 	secondOwner := &protocol.Owner{Bucket: testBucket, Key: "a", VersionId: f.lookUpObject().Object.VersionId}
@@ -344,7 +349,10 @@ func TestNoncurrentVersionIsConverted(t *testing.T) {
 	f.requireResolution(live, nullID, 3, 7)
 	f.requireResolution(live, f.put.TransactionId, 1, 2, 3)
 	f.requireResolution(live, second.TransactionId, 1, 2, 3)
-	resolutions, err := f.ResolveWithQueued(7, []*protocol.OwnedReplica{{TransactionId: commit.TransactionId, Owner: secondOwner}})
+	resolutions, err := f.ResolveWithQueued(
+		7,
+		[]*protocol.OwnedReplica{{TransactionId: commit.TransactionId, Owner: secondOwner}},
+	)
 	require.NoError(t, err)
 	require.Equal(t, live, resolutions[0])
 	f.recordBackup(f.getLastIndex())

@@ -59,7 +59,11 @@ func TestGoldenVectorsMatchDefinition(t *testing.T) {
 	require.Len(t, goldenParityChecksums, 6)
 	for dataCount, checksums := range goldenParityChecksums {
 		for index, expected := range checksums {
-			require.Equal(t, expected, crc32.ChecksumIEEE(computeShardByDefinition(newGoldenChunk(), dataCount, dataCount+index)))
+			require.Equal(
+				t,
+				expected,
+				crc32.ChecksumIEEE(computeShardByDefinition(newGoldenChunk(), dataCount, dataCount+index)),
+			)
 		}
 	}
 }

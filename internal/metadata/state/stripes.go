@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,7 +32,8 @@ func (m *Machine) decideConversion(
 	prepare *protocol.Prepare, commit *protocol.Commit,
 ) (outcome *protocol.Outcome, isCommitted bool) {
 	id, write := prepare.TransactionId, prepare.Write
-	if refusal := m.checkVerifiedVotes(prepare, commit); refusal != nil {
+	refusal := cmp.Or(m.checkVerifiedVotes(prepare, commit), m.checkWritable(getOwnerName(write.Owner)))
+	if refusal != nil {
 		return refusal, false
 	}
 	chunk, hasChunk := m.getChunk(write.Owner)
@@ -106,13 +108,17 @@ func (m *Machine) releaseFormerReplicas(chunk *schema.ChunkRow, kind schema.Queu
 }
 
 func (m *Machine) finishTransition(finish *protocol.FinishTransition) *protocol.Outcome {
+	name := getOwnerName(finish.Owner)
+	if refusal := m.checkWritable(name); refusal != nil {
+		return refusal
+	}
 	previous := m.findOwnerVersion(finish.Owner, 0)
 	if previous.Kind != schema.ObjectUploaded || previous.UploadID != finish.UploadId {
 		return newRefusal(protocol.Code_VERSION_CHANGED, "key %q no longer has the converted version", finish.Owner.Key)
 	}
 	object := previous
 	object.IsStripedUpload = true
-	m.replaceVersionRows(ObjectName{finish.Owner.Bucket, finish.Owner.Key}, &previous, &object)
+	m.replaceVersionRows(name, &previous, &object)
 	return &protocol.Outcome{}
 }
 
