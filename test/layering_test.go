@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"client", "metadata"},
 	{"consensus", "chunkstore", "placement"},
 	{"routing"},
-	{"quorum"},
+	{"quorum", "stripeio"},
 	{"protocol", "s3"},
 	{"rpc", "slot"},
 	{"base"},

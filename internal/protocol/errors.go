@@ -54,3 +54,9 @@ func WithoutEffect(err error) error {
 	}
 	return err
 }
+
+// IsDamage reports whether err says that a replica or a fragment is missing or corrupt, which no retry changes.
+func IsDamage(err error) bool {
+	code := GetCode(err)
+	return code == Code_REPLICA_NOT_FOUND || code == Code_REPLICA_CORRUPT
+}
