@@ -9,12 +9,18 @@ import (
 // Read returns the requested blocks of a replica, together with the block checksums of the whole replica. The caller
 // verifies the blocks (R10) and releases them. Only those of an encrypted replica are in a buffer that may leave TLS.
 func (s *Store) Read(request *protocol.ReadRequest) (*buffer.Buffer, protocol.BlockChecksums, error) {
+	if request.IsUncached {
+		return s.readUncachedReplica(request)
+	}
 	return s.readBlocks(request, readCached)
 }
 
 // TryRead is Read that never waits for the disk. It returns nil unless the replica is small or requested whole, and
 // is in memory. Read then gives the answer or the error.
 func (s *Store) TryRead(request *protocol.ReadRequest) (*buffer.Buffer, protocol.BlockChecksums) {
+	if request.IsUncached {
+		return nil, nil
+	}
 	blocks, blockChecksums, err := s.readBlocks(request, readResident)
 	if err != nil {
 		return nil, nil
@@ -28,6 +34,10 @@ func (s *Store) readBlocks(
 	record, err := s.loadReplica(request.TransactionId, func(source *segment, entry index.Entry) (loadedRecord, error) {
 		return s.loadBlocks(source, entry, request, mode)
 	})
+	if refusal := record.checkFragmentAccepted(request); refusal != nil {
+		record.payload.Release()
+		return nil, nil, refusal
+	}
 	if record.payload.IsCiphertext() && !record.isEncrypted() {
 		defer record.payload.Release()
 		return buffer.Clone(record.payload.Bytes()), record.blockChecksums, nil

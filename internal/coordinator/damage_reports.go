@@ -46,6 +46,12 @@ func (l *leadership) removeIntactReplicas(ctx context.Context, report *protocol.
 }
 
 func (l *leadership) logDamageReport(request *protocol.MarkDamaged, reply rpc.Reply[*protocol.Empty]) {
+	// After a restore to a lower cluster version, the description of one fragment would get the whole report refused.
+	for _, replica := range request.Replicas {
+		if replica.GetOwner() != nil {
+			replica.Owner.Fragment = nil
+		}
+	}
 	command := &protocol.Command{Operation: &protocol.Command_MarkDamaged{MarkDamaged: request}}
 	l.proposer.Submit(command, func(outcome *protocol.Outcome, err error) {
 		sendReply(reply, &protocol.Empty{}, proposer.RequireSuccess(outcome, err))

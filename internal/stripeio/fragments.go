@@ -70,6 +70,11 @@ func SelectSourceBlocks(fragment *protocol.Fragment) (start, end int) {
 	return start - start%protocol.BlockBytes, min(protocol.CountBlocks((index+1)*shardBytes)*protocol.BlockBytes, size)
 }
 
+// GetTable returns the table of the chunk at the end of payload, which is the fragment that description describes.
+func GetTable(description *protocol.Fragment, payload []byte) protocol.BlockChecksums {
+	return payload[min(getCode(description).ComputeShardBytes(int(description.ChunkSize)), len(payload)):]
+}
+
 // EncodeFragment returns the fragment at index, which the caller releases. content and table are those of the chunk.
 func EncodeFragment(
 	shape protocol.Shape, index int, content []byte, table protocol.BlockChecksums,

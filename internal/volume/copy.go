@@ -2,7 +2,6 @@ package volume
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
@@ -31,12 +30,14 @@ func (v *volume) handleCopy(ctx context.Context, request *protocol.CopyRequest) 
 		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "copy has size %d and %d sources",
 			request.Size, len(request.Sources))
 	}
-	waitContext, cancel := context.WithTimeout(ctx, protocol.CopyStepTimeout)
-	defer cancel()
-	if err := v.copyBytes.Acquire(waitContext, int64(request.Size)); err != nil {
-		return nil, protocol.Errorf(protocol.Code_OVERLOADED, "copies in progress hold %d bytes", maxCopyBytes)
+	memoryBytes := int64(request.Size)
+	if request.StripedChunk != nil {
+		memoryBytes *= 2 // The chunk, and the fragments from which it is decoded.
 	}
-	defer v.copyBytes.Release(int64(request.Size))
+	if err := v.acquireCopyBytes(ctx, memoryBytes); err != nil {
+		return nil, err
+	}
+	defer v.copyBytes.Release(memoryBytes)
 
 	payload, err := v.readCopy(ctx, request)
 	if err != nil {
@@ -44,6 +45,15 @@ func (v *volume) handleCopy(ctx context.Context, request *protocol.CopyRequest) 
 	}
 	defer payload.Release()
 	return v.stageCopy(ctx, request, payload)
+}
+
+func (v *volume) acquireCopyBytes(ctx context.Context, byteCount int64) error {
+	ctx, cancel := context.WithTimeout(ctx, protocol.CopyStepTimeout)
+	defer cancel()
+	if err := v.copyBytes.Acquire(ctx, byteCount); err != nil {
+		return protocol.Errorf(protocol.Code_OVERLOADED, "copies in progress hold %d bytes", maxCopyBytes)
+	}
+	return nil
 }
 
 // stageCopy waits for the vote or for ctx, because a stopping volume drops the read job that would repeat a vote.
@@ -76,8 +86,12 @@ func (v *volume) readCopy(ctx context.Context, request *protocol.CopyRequest) (*
 	defer timeout.Stop()
 	v.copyTimeouts.Store(request.Stage.TransactionId, timeout)
 	defer v.copyTimeouts.CompareAndDelete(request.Stage.TransactionId, timeout)
-	reader := &copyReader{volume: v, request: request, sources: slices.Clone(request.Sources)}
-	return reader.readChunk(ctx)
+	if request.Stage.Owner.GetFragment() != nil || request.StripedChunk != nil {
+		return v.buildFragment(ctx, request)
+	}
+	content, table, err := v.readFromReplicas(ctx, request, 0, int(request.Size))
+	request.Stage.Seal = table.GetSeal(int(request.Size))
+	return content, err
 }
 
 func (v *volume) handleExtendCopies(

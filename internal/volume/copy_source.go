@@ -32,29 +32,36 @@ type copyReader struct {
 	// sources omits the replicas that this copy has found damaged.
 	sources  []*protocol.CopySource
 	failures error
+	// table is set by each successful read.
+	table protocol.BlockChecksums
 }
 
-// readChunk also sets request.Stage.Seal, which the checksum of the chunk has verified.
-func (r *copyReader) readChunk(ctx context.Context) (*buffer.Buffer, error) {
-	if r.request.Size <= copyRangeBytes {
-		return r.readRange(ctx, 0)
+// readFromReplicas returns a buffer of the chunk's size in which the whole blocks from the offset start to end are set,
+// and the chunk's table. The checksum of the chunk has verified both.
+func (v *volume) readFromReplicas(
+	ctx context.Context, request *protocol.CopyRequest, start, end int,
+) (*buffer.Buffer, protocol.BlockChecksums, error) {
+	r := &copyReader{volume: v, request: request, sources: slices.Clone(request.Sources)}
+	if end-start == int(request.Size) && request.Size <= copyRangeBytes {
+		payload, err := r.readRange(ctx, 0, end)
+		return payload, r.table, err
 	}
-	payload := buffer.Get(int(r.request.Size))
-	for offset := 0; offset < payload.Len(); offset += copyRangeBytes {
-		blocks, err := r.readRange(ctx, offset)
+	payload := buffer.Get(int(request.Size))
+	for offset := start; offset < end; offset += copyRangeBytes {
+		blocks, err := r.readRange(ctx, offset, min(end-offset, copyRangeBytes))
 		if err != nil {
 			payload.Release()
-			return nil, err
+			return nil, nil, err
 		}
 		copy(payload.Bytes()[offset:], blocks.Bytes())
 		blocks.Release()
 	}
-	return payload, nil
+	return payload, r.table, nil
 }
 
 // readRange tries each source once, and again after a broken connection.
-func (r *copyReader) readRange(ctx context.Context, offset int) (_ *buffer.Buffer, err error) {
-	v, byteCount := r.volume, min(int(r.request.Size)-offset, copyRangeBytes)
+func (r *copyReader) readRange(ctx context.Context, offset, byteCount int) (_ *buffer.Buffer, err error) {
+	v := r.volume
 	window := v.readWindows.getWindow(r.sources)
 	if err := window.acquireBytes(ctx, byteCount); err != nil {
 		return nil, protocol.Errorf(protocol.Code_OVERLOADED, "copy waited for other reads at offset %d: %v", offset, err)
@@ -62,7 +69,7 @@ func (r *copyReader) readRange(ctx context.Context, offset int) (_ *buffer.Buffe
 	defer func() { window.releaseBytes(byteCount, err == nil) }()
 	for untried, retryCount := slices.Clone(r.sources), 0; len(untried) > 0; {
 		source, startTime := v.slowSources.selectSource(untried), time.Now()
-		blocks, err := v.readSourceRange(ctx, r.request, source, offset)
+		blocks, err := r.readSourceRange(ctx, source, offset, byteCount)
 		if err == nil {
 			v.slowSources.recordRead(source.Address, time.Since(startTime))
 			return blocks, nil
@@ -77,24 +84,29 @@ func (r *copyReader) readRange(ctx context.Context, offset int) (_ *buffer.Buffe
 		} else {
 			untried = slices.DeleteFunc(untried, isFailed)
 		}
-		if code := protocol.GetCode(err); code != protocol.Code_REPLICA_CORRUPT && code != protocol.Code_REPLICA_NOT_FOUND {
+		if !protocol.IsDamage(err) {
 			v.slowSources.recordRead(source.Address, failedRangeDuration)
 			continue
 		}
 		r.sources = slices.DeleteFunc(r.sources, isFailed)
-		v.member.NotifyDamage(&protocol.MarkDamaged{
-			VolumeId: source.Replica.GetVolumeId(),
-			Replicas: []*protocol.OwnedReplica{{TransactionId: source.Replica.GetTransactionId(), Owner: r.request.Stage.Owner}},
-		})
+		v.reportDamagedSource(source.Replica, r.request.Stage.Owner)
 	}
 	// A source's code is not passed on, because the caller would attribute it to this volume.
 	return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "no source of the copy is readable: %v", r.failures)
 }
 
-// readSourceRange returns up to copyRangeBytes verified bytes from offset on.
-func (v *volume) readSourceRange(
-	ctx context.Context, request *protocol.CopyRequest, source *protocol.CopySource, offset int,
+func (v *volume) reportDamagedSource(source *protocol.Replica, owner *protocol.Owner) {
+	v.member.NotifyDamage(&protocol.MarkDamaged{
+		VolumeId: source.GetVolumeId(),
+		Replicas: []*protocol.OwnedReplica{{TransactionId: source.GetTransactionId(), Owner: owner}},
+	})
+}
+
+// readSourceRange returns byteCount verified bytes from offset on.
+func (r *copyReader) readSourceRange(
+	ctx context.Context, source *protocol.CopySource, offset, byteCount int,
 ) (*buffer.Buffer, error) {
+	v, request := r.volume, r.request
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -106,9 +118,8 @@ func (v *volume) readSourceRange(
 		TransactionId: source.Replica.GetTransactionId(),
 		IsCiphertext:  request.IsCiphertext, FirstBlock: uint32(offset / protocol.BlockBytes),
 	}
-	byteCount := int(request.Size) - offset
-	if byteCount > copyRangeBytes {
-		byteCount, read.BlockCount = copyRangeBytes, copyRangeBytes/protocol.BlockBytes
+	if offset+byteCount < int(request.Size) {
+		read.BlockCount = uint32(byteCount / protocol.BlockBytes)
 	}
 	peer := v.rpcClient.GetPeer(source.Address).WithReplySize(byteCount)
 	response, payload, err := protocol.MethodRead.CallWithPayload(ctx, peer, read, nil)
@@ -127,7 +138,7 @@ func (v *volume) readSourceRange(
 		payload.Release()
 		return nil, err
 	}
-	request.Stage.Seal = protocol.BlockChecksums(response.BlockChecksums).GetSeal(int(request.Size))
+	r.table = response.BlockChecksums
 	return payload, nil
 }
 

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/base/manifest"
+	"github.com/zalvora/zalstore/internal/base/stripecode"
 	"github.com/zalvora/zalstore/internal/chunkstore"
 	"github.com/zalvora/zalstore/internal/consensus/witness"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -60,7 +62,7 @@ type volume struct {
 // Run serves the volume until ctx is done, its disk fails or the cluster refuses it.
 func Run(ctx context.Context, config Config) error {
 	config.applyDefaults()
-	if err := config.validate(); err != nil {
+	if err := cmp.Or(config.validate(), stripecode.CheckGoldenVectors()); err != nil {
 		return err
 	}
 	listener, err := config.Network.Listen(config.ListenAddress)
@@ -170,6 +172,7 @@ func (v *volume) addHandlers(server *rpc.Server) {
 	protocol.MethodPollVotes.Handle(server, v.handlePollVotes)
 	protocol.MethodDeleteReplicas.Handle(server, v.handleDeleteReplicas)
 	protocol.MethodCopy.Handle(server, v.handleCopy)
+	protocol.MethodVerifyStripe.Handle(server, v.handleVerifyStripe)
 	protocol.MethodExtendCopies.Handle(server, v.handleExtendCopies)
 	protocol.MethodCheckReplicas.Handle(server, v.handleCheckReplicas)
 	protocol.MethodListReplicas.Handle(server, v.handleListReplicas)

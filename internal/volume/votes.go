@@ -16,6 +16,10 @@ func (v *volume) handleStage(
 	_ context.Context, request *protocol.StageRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.Vote],
 ) {
 	defer payload.Release()
+	if request.Owner.GetFragment() != nil {
+		reply.Fail(protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "owner describes a fragment, which only a copy writes"))
+		return
+	}
 	hints := chunkstore.StageHints{IsBackground: request.Owner.GetUploadId() != 0, IsReadSoon: request.IsReadSoon}
 	hints.FullnessLimit = protocol.PutFullnessLimit
 	v.stageReplica(request, payload, hints, func(vote *protocol.Vote, err error) {

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
@@ -17,7 +18,7 @@ type Copy struct {
 	Owner    *protocol.Owner
 	Chunk    *protocol.Chunk
 	Replaces *protocol.Replica
-	// Sources are tried in order.
+	// Sources are tried in order. A fragment is reconstructed unless it is its own first source.
 	Sources []*protocol.CopySource
 	// MayFillVolume is that of protocol.CopyRequest.
 	MayFillVolume bool
@@ -29,7 +30,7 @@ type Copy struct {
 
 // errCopyOfLeader refuses a client's decision, whose votes nobody verifies. A commit would free the replaced replica.
 var errCopyOfLeader = protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
-	"transaction is a copy, which only the leader decides")
+	"transaction is a copy or a conversion, which only the leader decides")
 
 // isDecidedByLeader is false for nil.
 func (t *transaction) isDecidedByLeader() bool {
@@ -58,21 +59,36 @@ func (m *Manager) RunCopies(ctx context.Context, destination *protocol.VolumeRou
 	}()
 
 	errs = m.proposeAll(ctx, errs, func(index int, onPrepared proposer.Callback) {
-		command := m.config.Proposer.EncodePrepare(transactions[index].prepare)
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		if err := m.proposePrepare(&transactions[index], command, 0, onPrepared); err != nil {
-			onPrepared(nil, err)
-		}
+		m.proposeOwnPrepare(&transactions[index], onPrepared)
 	})
 	votes, errs := m.stageCopies(ctx, destination, copies, transactions, errs)
 	return m.proposeAll(ctx, errs, func(index int, onApplied proposer.Callback) {
 		id := transactions[index].prepare.TransactionId
-		command := m.encodeCommit(&protocol.Commit{TransactionId: id, Votes: votes[index : index+1]})
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.commitInOrder(m.transactions[id], command, onApplied)
+		m.proposeOwnCommit(&protocol.Commit{TransactionId: id, Votes: votes[index : index+1]}, onApplied)
 	})
+}
+
+// proposeOwnPrepare, proposeOwnCommit and proposeOwnAbort are the steps of a transaction that the leader runs itself.
+func (m *Manager) proposeOwnPrepare(txn *transaction, onPrepared proposer.Callback) {
+	command := m.config.Proposer.EncodePrepare(txn.prepare)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err := m.proposePrepare(txn, command, 0, onPrepared); err != nil {
+		onPrepared(nil, err)
+	}
+}
+
+func (m *Manager) proposeOwnCommit(commit *protocol.Commit, onApplied proposer.Callback) {
+	command := m.encodeCommit(commit)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.commitInOrder(m.transactions[commit.TransactionId], command, onApplied)
+}
+
+func (m *Manager) proposeOwnAbort(id protocol.TransactionID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.proposeAbort(&protocol.Abort{TransactionId: id}, ignoreOutcome)
 }
 
 // stageCopies collects the votes of the copies that have no error in prepareErrs, and aborts those that get none.
@@ -111,9 +127,7 @@ func (m *Manager) stageCopies(
 		if err != nil && prepareErrs[index] == nil {
 			id := transactions[index].prepare.TransactionId
 			calls[index].Cancel()
-			m.mutex.Lock()
-			m.proposeAbort(&protocol.Abort{TransactionId: id}, ignoreOutcome)
-			m.mutex.Unlock()
+			m.proposeOwnAbort(id)
 			errs[index] = fmt.Errorf("stage copy %s on volume %d: %w",
 				protocol.FormatTransactionID(id), destination.VolumeId, err)
 		}
@@ -122,7 +136,7 @@ func (m *Manager) stageCopies(
 }
 
 func (m *Manager) newCopyRequest(prepare *protocol.Prepare, job Copy) *protocol.CopyRequest {
-	return &protocol.CopyRequest{
+	request := &protocol.CopyRequest{
 		Stage: &protocol.StageRequest{
 			ClusterId:     m.config.ClusterID,
 			VolumeId:      prepare.VolumeIds[0],
@@ -135,4 +149,9 @@ func (m *Manager) newCopyRequest(prepare *protocol.Prepare, job Copy) *protocol.
 		MayFillVolume: job.MayFillVolume,
 		IsCiphertext:  len(job.Chunk.Encryption) > 0,
 	}
+	if job.Chunk.Stripe != nil {
+		index := slices.IndexFunc(job.Chunk.Replicas, job.Replaces.EqualVT)
+		request.Stage.Owner, request.StripedChunk = job.Chunk.NewFragmentOwner(job.Owner, index), job.Chunk
+	}
+	return request
 }

@@ -190,8 +190,9 @@ func (m *Manager) removeTransaction(txn *transaction) {
 }
 
 func (m *Manager) addBytesInFlight(prepare *protocol.Prepare, sign int64) {
+	shardBytes := prepare.Write.Size / max(prepare.Conversion.GetDataCount(), 1)
 	for _, volumeID := range prepare.VolumeIds {
-		m.bytesInFlight[volumeID] += sign * int64(prepare.Write.Size)
+		m.bytesInFlight[volumeID] += sign * int64(shardBytes)
 	}
 }
 

@@ -41,11 +41,13 @@ func (m *Manager) decideByVotes(txn *transaction, votes []*protocol.Vote) (isCom
 	id := txn.prepare.TransactionId
 	commit := &protocol.Commit{TransactionId: id, Votes: votes, Request: txn.prepare.Write.Request}
 	isUndatable := m.config.Proposer.IsUndatable(&protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
+	// Votes do not show that the fragments of a conversion are right (R29).
+	mustAbort := isUndatable || txn.prepare.GetKind() == protocol.KindConversion
 	switch needsDecision, hasExpired := m.timers.getPollState(txn); {
-	case needsDecision && !isUndatable && len(votes) == len(txn.prepare.VolumeIds):
+	case needsDecision && !mustAbort && len(votes) == len(txn.prepare.VolumeIds):
 		m.commitInOrder(txn, m.encodeCommit(commit), ignoreOutcome)
 		return true, true
-	case needsDecision && (hasExpired || isUndatable):
+	case needsDecision && (hasExpired || mustAbort):
 		abort := &protocol.Command_Abort{Abort: &protocol.Abort{TransactionId: id}}
 		m.proposeDecision(txn, m.config.Proposer.Encode(&protocol.Command{Operation: abort}), ignoreOutcome)
 		return false, true

@@ -1,11 +1,13 @@
 package cluster
 
 import (
+	"context"
 	"log/slog"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/zalvora/zalstore/internal/base/chunkcipher"
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -47,4 +49,18 @@ func (f *directoryFormat) adoptClusterVersion(next *Status, view *protocol.View)
 // raiseDirectory needs the lock.
 func (f *directoryFormat) raiseDirectory(version protocol.ClusterVersion) error {
 	return disk.RaiseDirectoryVersion(f.directory.FS, f.directory.Path, string(manifest.RoleVolume), uint32(version))
+}
+
+// PrepareForFragment precedes the stage of a fragment whose chunk has seal. It records the root key of that seal (R25),
+// and fails until the data directory locks out the earlier releases, which would serve the fragment as a chunk.
+func (m *Member) PrepareForFragment(ctx context.Context, seal chunkcipher.Seal) error {
+	hash, err := m.FindUnrecordedRootKey(seal)
+	if err == nil && hash != 0 {
+		err = m.RecordRootKey(ctx, hash)
+	}
+	if err == nil && m.GetStatus().clusterVersion < protocol.ClusterVersion3 {
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "a fragment needs cluster version %d, but the volume has %d",
+			protocol.ClusterVersion3, m.GetStatus().clusterVersion)
+	}
+	return err
 }
