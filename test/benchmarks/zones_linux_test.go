@@ -2,6 +2,7 @@ package benchmarks_test
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
@@ -119,7 +120,8 @@ func (s *zoneScenario) moveNodesToZones() {
 			member.Start()
 		}
 	}
-	content, err := os.ReadFile(s.ManifestPath)
+	s.Manifest.ClusterID = ""
+	content, err := json.Marshal(s.Manifest)
 	require.NoError(s.b, err)
 	require.NoError(s.b, os.WriteFile(s.ManifestPath, []byte(replacer.Replace(string(content))), 0o600))
 	s.Manifest, err = manifest.Read(s.ManifestPath)
