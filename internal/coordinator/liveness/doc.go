@@ -9,7 +9,7 @@
 //   - The heartbeat connection closes, 2 s pass without a heartbeat, or the disk hangs for 30 s: the volume is down: no
 //     new replicas go to it, and its replicas count as missing.
 //   - Heartbeats resume: it is live at once, but other volumes are preferred for 1 s, doubling with each outage up to
-//     16 s.
+//     16 s. For 3 s after a silence, no put selects it to gain a failure domain, if the other volumes span 2.
 //   - Down, or silent as a witness, for 30 s: it stops being a witness.
 //   - Down for 5 minutes in total (--volume-lost-timeout), as a majority of the voters confirms: it is logged as lost,
 //     and its replicas are copied elsewhere, except in maintenance or a mass outage (R22).

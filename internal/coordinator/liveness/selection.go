@@ -18,7 +18,7 @@ const (
 	TierSlow
 	// TierSaturated is a volume with too many bytes in flight.
 	TierSaturated
-	// TierFailedDomain is a volume in a domain that the caller does not seem to reach.
+	// TierFailedDomain is a volume in a domain that the caller does not seem to reach, or one that is reconnecting.
 	TierFailedDomain
 	// TierFailed is a volume that refused the caller or did not answer it.
 	TierFailed
@@ -45,14 +45,17 @@ type selectionTarget struct {
 func (s *Snapshot) SelectForPut(write *protocol.ChunkWrite, getTier func(protocol.VolumeID) Tier) []protocol.VolumeID {
 	target := selectionTarget{s.PutPlacement, write.Owner, write.GetLayout()}
 	return s.selectWritable(target, nil, TierFailed, func(id protocol.VolumeID) Tier {
-		switch {
-		case !s.GetVolume(id).AcceptsPut(write.Size):
+		volume, tier := s.GetVolume(id), TierPreferred
+		if !volume.AcceptsPut(write.Size) {
 			return TierExcluded
-		case getTier == nil:
-			return TierPreferred
-		default:
-			return getTier(id)
 		}
+		if volume.IsReconnecting && s.avoidsReconnecting {
+			tier = TierFailedDomain
+		}
+		if getTier != nil {
+			tier = max(tier, getTier(id))
+		}
+		return tier
 	})
 }
 

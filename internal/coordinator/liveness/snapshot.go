@@ -22,6 +22,8 @@ type Health struct {
 	// IsPreferred means that the volume is not slow, and has not been down recently.
 	IsPreferred bool
 
+	// IsReconnecting means that the volume has just returned from a silence, so clients may not reach it yet.
+	IsReconnecting bool
 	// HasUnlinkedFiles means that the volume is live, but may lose its replicas when it stops.
 	HasUnlinkedFiles bool
 	// IsFlapping means that the volume is live, but has not stayed so for flapWindow since the first of its last 5
@@ -64,6 +66,8 @@ type Snapshot struct {
 	ReadLastIDs []protocol.VolumeID
 
 	volumeByID map[protocol.VolumeID]*Volume
+	// avoidsReconnecting means that some volumes are reconnecting, and the others suffice for a put.
+	avoidsReconnecting bool
 }
 
 // NewSnapshot returns a snapshot of volumes, which are in ascending volume ID, and sets their routes.
@@ -98,6 +102,9 @@ func NewSnapshot(volumes []*Volume) *Snapshot {
 	snapshot.Domains = placement.NewDomains(descriptions)
 	snapshot.ReadLastIDs = listReadLast(volumes)
 	snapshot.MedianSlowdown = computeMedianSlowdown(volumes)
+	isReconnecting := func(volume *Volume) bool { return volume.IsReconnecting }
+	snapshot.avoidsReconnecting = slices.ContainsFunc(volumes, isReconnecting) &&
+		snapshot.CheckPuts("", func(volume *Volume) bool { return volume.AcceptsPut(0) && !volume.IsReconnecting }) == nil
 	markReplacedVolumes(volumes)
 	return snapshot
 }

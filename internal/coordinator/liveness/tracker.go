@@ -19,6 +19,9 @@ const (
 	minRecoveryDelay = time.Second
 	maxRecoveryDelay = 16 * time.Second
 	flapWindow       = 2 * maxRecoveryDelay
+	// reconnectionDuration follows a silence. The other nodes' connections to the volume return later than its own,
+	// because TCP backs off, and a put that needs its failure domain would wait for them (journal/zones.md).
+	reconnectionDuration = 3 * time.Second
 	// uptimePerDowntime is the time that a volume must be live to cancel one unit of its downtime.
 	uptimePerDowntime = 4
 	// restartWindow is the time after a registration at which the earlier ones are forgotten.
@@ -44,6 +47,8 @@ type history struct {
 	health      Health
 	// hasBeenLive means that health.IsLive has been set since this coordinator started.
 	hasBeenLive bool
+	// wasSilent means that the last outage began without a close of the heartbeats' connection.
+	wasSilent bool
 	// stateDuration is the time since health.IsLive or loggedEpoch changed.
 	stateDuration time.Duration
 	recoveryDelay time.Duration
@@ -91,6 +96,7 @@ func (h *history) updateHealth(volume *protocol.Volume) {
 			h.recoveryDelay = 0
 		}
 		h.recoveryDelay = min(max(2*h.recoveryDelay, minRecoveryDelay), maxRecoveryDelay)
+		h.wasSilent = h.heartbeatAge >= protocol.HeartbeatTimeout
 	}
 	if volume.Epoch != h.loggedEpoch && h.loggedEpoch != 0 && h.epochAge > 0 {
 		h.epochAge, h.restartCount = 0, h.restartCount+1
@@ -107,6 +113,8 @@ func (h *history) updateHealth(volume *protocol.Volume) {
 	h.health.IsWritable = h.health.IsServing && h.heartbeat.IsWritable &&
 		volume.State == protocol.VolumeState_VOLUME_ACTIVE
 	h.health.IsPreferred = h.health.IsWritable && h.stateDuration >= h.recoveryDelay
+	h.health.IsReconnecting = isLive && h.wasSilent && h.stateDuration < reconnectionDuration
+	h.wasSilent = h.wasSilent && (!isLive || h.health.IsReconnecting)
 	h.votes.updateHealth(&h.health)
 }
 

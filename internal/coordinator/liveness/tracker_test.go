@@ -63,7 +63,10 @@ func TestRecoveryDelayDoublesWithEachFlapAndIsForgotten(t *testing.T) {
 		runTicks(tracker, expected, 1, 2)
 		require.Equal(
 			t,
-			Health{IsLive: true, IsServing: true, IsWritable: true, IsFlapping: expected == maxRecoveryDelay},
+			Health{
+				IsLive: true, IsServing: true, IsWritable: true, IsFlapping: expected == maxRecoveryDelay,
+				IsReconnecting: expected <= reconnectionDuration,
+			},
 			tracker.GetSnapshot().GetVolume(2).Health,
 		)
 		runTicks(tracker, tickInterval, 1, 2)
@@ -119,4 +122,29 @@ func TestLoggedStateLimitsHealth(t *testing.T) {
 			require.Equal(t, test.expected, tracker.GetSnapshot().GetVolume(2).Health)
 		})
 	}
+}
+
+func TestPutsAvoidReconnectingDomainOnlyIfOthersSuffice(t *testing.T) {
+	tracker := NewTracker(slog.New(slog.DiscardHandler), time.Hour)
+	var volumes []*protocol.Volume
+	for index, domain := range "aabbcc" {
+		volumes = append(volumes, newVolume(protocol.VolumeID(index+1)))
+		volumes[index].FailureDomain = string(domain)
+	}
+	tracker.SetVolumes(volumes)
+	countDomainsOfPut := func() int {
+		snapshot := tracker.GetSnapshot()
+		write := &protocol.ChunkWrite{Owner: &protocol.Owner{Bucket: "photos", Key: "k"}, Size: 1}
+		return snapshot.Domains.CountSpanned(snapshot.SelectForPut(write, nil))
+	}
+	runTicks(tracker, time.Second, 1, 2, 3, 4, 5, 6)
+	runTicks(tracker, protocol.HeartbeatTimeout, 1, 2, 3, 4)
+	runTicks(tracker, reconnectionDuration, 1, 2, 3, 4, 5, 6)
+	require.Equal(t, 2, countDomainsOfPut())
+	runTicks(tracker, tickInterval, 1, 2, 3, 4, 5, 6)
+	require.Equal(t, 3, countDomainsOfPut())
+
+	runTicks(tracker, protocol.HeartbeatTimeout, 1, 2)
+	runTicks(tracker, tickInterval, 1, 2, 3, 4, 5, 6)
+	require.Equal(t, 3, countDomainsOfPut(), "the other volumes span only 1 domain")
 }
