@@ -21,8 +21,9 @@ Once a put would succeed, DIR/cluster.json holds the S3 endpoints, an access key
 and every node's pid, command line, log file and metrics URL; --json also prints it.
 A node that exits is reported and not restarted; run its command line to restart it.
 
-An existing DIR is reopened with its stored counts and ports. Volumes and
-gateways can be added to it.
+An existing DIR is reopened with its stored counts and ports. Volumes, gateways
+and cells can be added to it. A new cluster divides its slots equally among its
+cells, and an added cell has none until 'zalstore cell move'.
 
 The ZALSTORE_* variables of node flags, such as ZALSTORE_DELETION_GRACE, are added
 to the nodes' command lines, except those that set addresses, names or paths.`,
@@ -38,8 +39,9 @@ to the nodes' command lines, except those that set addresses, names or paths.`,
 		value       *int
 		name, usage string
 	}{
-		{&config.CoordinatorCount, "coordinators", "number of coordinators: 1, 3 or 5"},
-		{&config.VolumeCount, "volumes", "number of volumes, at least 3"},
+		{&config.CellCount, "cells", "number of cells, each with its own coordinators and volumes"},
+		{&config.CoordinatorCount, "coordinators", "number of coordinators per cell: 1, 3 or 5"},
+		{&config.VolumeCount, "volumes", "number of volumes per cell, at least 3"},
 		{&config.GatewayCount, "gateways", "number of S3 gateways"},
 		{
 			&config.FailureDomainCount, "failure-domains",
@@ -51,6 +53,9 @@ to the nodes' command lines, except those that set addresses, names or paths.`,
 		flags.IntVar(flag.value, flag.name, *flag.value, flag.usage)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if config.CellCount == 0 {
+			return newUsageError("--cells is 0, expected at least 1")
+		}
 		if err := config.Validate(); err != nil {
 			return usageError{err}
 		}

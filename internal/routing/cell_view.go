@@ -22,18 +22,26 @@ type cellView struct {
 
 // observeCellView takes a view of the own cluster. It requires r.mutex.
 func (r *Router) observeCellView(view *protocol.View) {
-	known := r.cellView.Load()
+	known, list := r.cellView.Load(), getCompleteList(view)
 	if known != nil && known.number == view.Cell && known.clusterIDs[0] == view.ClusterId &&
-		known.list.EqualVT(view.CellList) && known.slots.EqualVT(view.SlotTable) {
+		known.list.EqualVT(list) && known.slots.EqualVT(view.SlotTable) {
 		return
 	}
 	r.cellView.Store(&cellView{
 		number: view.Cell, clusterIDs: slices.Concat([]protocol.ClusterID{view.ClusterId}, view.PredecessorClusterIds),
-		list: view.CellList, slots: view.SlotTable,
+		list: list, slots: view.SlotTable,
 	})
 	if r.onCellViewChange != nil {
 		r.onCellViewChange()
 	}
+}
+
+// getCompleteList returns nil for a cell that is still being added, which lists only itself.
+func getCompleteList(view *protocol.View) *protocol.CellList {
+	if view.CellList.GetRevision() == 0 {
+		return nil
+	}
+	return view.CellList
 }
 
 // checkCell returns an error if the coordinator at address, which has sent view, is not in r.expectedCell.
@@ -41,7 +49,7 @@ func (r *Router) checkCell(address string, view *protocol.View) error {
 	switch {
 	case r.expectedCell == nil || view.LeaderAddress == "":
 		return nil
-	case view.CellList == nil:
+	case getCompleteList(view) == nil:
 		return protocol.Errorf(protocol.Code_NOT_LEADER,
 			"coordinator %s belongs to a cluster without cells, expected cell %d", address, *r.expectedCell)
 	case view.Cell != *r.expectedCell:

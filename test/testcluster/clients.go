@@ -27,14 +27,20 @@ func (c *Cluster) NewClient() *client.Client {
 	return store
 }
 
-// NewOperator returns an administrative client, whose RPC and Router fields can call any method.
+// NewOperator is NewCellOperator for cell 0.
 func (c *Cluster) NewOperator() *operator.Client {
+	c.t.Helper()
+	return c.NewCellOperator(0)
+}
+
+// NewCellOperator returns an administrative client of cell, whose RPC and Router fields can call any method.
+func (c *Cluster) NewCellOperator(cell int) *operator.Client {
 	c.t.Helper()
 	secret, err := rpc.ReadSecretFile(c.Manifest.SecretFile)
 	require.NoError(c.t, err)
 	network, err := rpc.NewTLSNetwork(secret)
 	require.NoError(c.t, err)
-	admin := operator.NewClient(network, c.Manifest.Coordinators)
+	admin := operator.NewClient(network, c.Manifest.ListCells()[cell].Coordinators)
 	c.t.Cleanup(admin.Close)
 	return admin
 }

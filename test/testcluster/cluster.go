@@ -35,6 +35,10 @@ const printedLogLines = 40
 // Options configures Start. Zero counts select the defaults of `zalstore dev`.
 type Options struct {
 	CoordinatorCount, VolumeCount, GatewayCount, FailureDomainCount int
+	// CellCount multiplies the coordinators and volumes.
+	CellCount int
+	// MaxCellCount reserves the ports for SetCellCount.
+	MaxCellCount int
 	// Environment holds variables such as "ZALSTORE_DELETION_GRACE=1s", which become flags of the nodes.
 	Environment []string
 	// Executable defaults to GetExecutable.
@@ -50,6 +54,7 @@ type Cluster struct {
 	Dev        *devcluster.Process
 	DevLogFile string
 
+	// Coordinators and Volumes hold the nodes of all cells, in ascending cell number.
 	Coordinators, Volumes, Gateways []*Node
 
 	t           testing.TB
@@ -61,13 +66,15 @@ type Cluster struct {
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	config := devcluster.Config{Directory: t.TempDir(), Executable: options.Executable, Layout: devcluster.Layout{
-		CoordinatorCount: options.CoordinatorCount, VolumeCount: options.VolumeCount,
+		CellCount: options.CellCount, CoordinatorCount: options.CoordinatorCount, VolumeCount: options.VolumeCount,
 		GatewayCount: options.GatewayCount, FailureDomainCount: options.FailureDomainCount,
 	}.WithDefaults(devcluster.DefaultLayout)}
 	if config.Executable == "" {
 		config.Executable = GetExecutable(t)
 	}
-	config.BasePort = ReservePorts(t, config.CountPorts())
+	largest := config.Layout
+	largest.CellCount = max(config.CellCount, options.MaxCellCount)
+	config.BasePort = ReservePorts(t, largest.CountPorts())
 	c := &Cluster{
 		Directory: config.Directory, ManifestPath: filepath.Join(config.Directory, manifest.FileName),
 		DevLogFile: filepath.Join(config.Directory, "dev.log"), t: t, config: config, environment: options.Environment,
@@ -99,10 +106,18 @@ func (c *Cluster) SetExecutable(path string) {
 	c.config.Executable = path
 }
 
+// SetCellCount selects the number of cells of later calls of StartDev, up to Options.MaxCellCount.
+func (c *Cluster) SetCellCount(count int) {
+	c.config.CellCount = count
+}
+
 // StartDev runs `zalstore dev` again after StopDev, with further arguments, and replaces the Node values.
 func (c *Cluster) StartDev(arguments ...string) {
 	c.t.Helper()
 	staleManifest, _ := os.ReadFile(c.ManifestPath)
+	if c.config.CellCount > 1 { // Earlier releases lack the flag.
+		arguments = append([]string{fmt.Sprint("--cells=", c.config.CellCount)}, arguments...)
+	}
 	var err error
 	c.Dev, err = devcluster.StartProcess(append([]string{
 		c.config.Executable, "dev", "--dir", c.Directory, fmt.Sprint("--base-port=", c.config.BasePort),
@@ -185,11 +200,22 @@ func (c *Cluster) FindNode(nameOrAddress string) *Node {
 	return nodes[index]
 }
 
-// WaitForLeader returns a coordinator that is not paused and reports that it leads.
-func (c *Cluster) WaitForLeader() (leader *Node) {
+// SelectCell returns those of nodes that are in cell.
+func SelectCell(nodes []*Node, cell int) []*Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node *Node) bool { return !node.IsInCell(cell) })
+}
+
+// WaitForLeader is WaitForCellLeader for cell 0.
+func (c *Cluster) WaitForLeader() *Node {
+	c.t.Helper()
+	return c.WaitForCellLeader(0)
+}
+
+// WaitForCellLeader returns a coordinator of cell that is not paused and reports that it leads.
+func (c *Cluster) WaitForCellLeader(cell int) (leader *Node) {
 	c.t.Helper()
 	WaitUntil(c.t, func() error {
-		for _, leader = range c.Coordinators {
+		for _, leader = range SelectCell(c.Coordinators, cell) {
 			if value, err := leader.ReadMetric("zalstore_raft_is_leader"); err == nil && value == 1 {
 				return nil
 			}

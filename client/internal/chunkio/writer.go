@@ -198,6 +198,9 @@ func (w *chunkWrite) shouldRepeatBegin(code protocol.Code) bool {
 	switch code {
 	case protocol.Code_TOO_FEW_VOLUMES:
 		return time.Since(w.startTime) < protocol.UnavailableTimeout
+	case protocol.Code_SLOT_MOVING:
+		// The caller repeats the put of an object itself, and has no second reference to the chunk of an upload.
+		return w.description.Owner.UploadId != 0 && time.Since(w.startTime) < protocol.UnavailableTimeout
 	case protocol.Code_OVERLOADED:
 		return (w.followsAdmittedChunk() || w.retryCount > 0) && !w.hasExpired()
 	default:

@@ -80,8 +80,8 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (l *launcher) startCluster(ctx context.Context) error {
-	l.config.Logger.Info("starting nodes", "coordinators", l.config.CoordinatorCount, "volumes", l.config.VolumeCount,
-		"gateways", l.config.GatewayCount, "directory", l.config.Directory)
+	l.config.Logger.Info("starting nodes", "cells", l.config.countCells(), "coordinators", l.config.CoordinatorCount,
+		"volumes", l.config.VolumeCount, "gateways", l.config.GatewayCount, "directory", l.config.Directory)
 	for index := range l.cluster.Nodes {
 		node := &l.cluster.Nodes[index]
 		process, err := StartProcess(node.Argv, node.LogFile)

@@ -25,6 +25,8 @@ const (
 type settings struct {
 	Layout
 	AccessKeyID string `json:"access_key_id,omitempty"`
+	// AddedCellCount is the number of cells after cell 0 that have joined it.
+	AddedCellCount int `json:"added_cells,omitempty"`
 }
 
 // readSettings returns the stored settings, if any, with the layout that config selects.
@@ -45,6 +47,9 @@ func readSettings(config Config) (settings, error) {
 	layout := config.WithDefaults(stored.Layout)
 	if err := layout.validateChange(stored.Layout); err != nil {
 		return settings{}, fmt.Errorf("reopen %s: %w; omit the flag or use another --dir", config.Directory, err)
+	}
+	if layout.getSize() != stored.getSize() {
+		layout.EarlierSizes = append(layout.EarlierSizes, stored.getSize())
 	}
 	stored.Layout = layout
 	return stored, layout.Validate()

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,4 +36,23 @@ func TestReopenedClusterKeepsItsNodesWhenItGrows(t *testing.T) {
 	grown := describeCluster(Config{Layout: reopened.Layout, NodeFlags: nodeFlags})
 	require.Len(t, grown.GetNodes(manifest.RoleVolume), 9)
 	require.Subset(t, grown.Nodes, describeCluster(Config{Layout: stored, NodeFlags: nodeFlags}).Nodes)
+}
+
+func TestNodesKeepTheirAddressesWhenCellsAndVolumesAreAdded(t *testing.T) {
+	directory, addresses := t.TempDir(), map[string]string{}
+	for _, layout := range []Layout{{CellCount: 2}, {VolumeCount: 8}, {CellCount: 4, VolumeCount: 9}, {}} {
+		stored, err := readSettings(Config{Directory: directory, Layout: layout})
+		require.NoError(t, err)
+		require.NoError(t, writeSettings(directory, stored))
+		nodes, isUsed := describeCluster(Config{Layout: stored.Layout}).Nodes, map[string]bool{}
+		for _, node := range nodes {
+			addresses[node.Name] = cmp.Or(addresses[node.Name], node.Address)
+			require.Equal(t, addresses[node.Name], node.Address, node.Name)
+			isUsed[node.Address] = true
+		}
+		require.Len(t, isUsed, stored.CountPorts()/PortsPerNode)
+	}
+	require.Len(t, addresses, 4*(3+9)+1)
+	_, err := readSettings(Config{Directory: directory, Layout: Layout{CellCount: 3}})
+	require.ErrorContains(t, err, "--cells is 3, but the stored cluster has 4")
 }

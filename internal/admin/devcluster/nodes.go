@@ -14,7 +14,10 @@ import (
 	"github.com/zalvora/zalstore/internal/gateway"
 )
 
-const maxVolumeCountWithHeadroom = 32
+const (
+	maxVolumeCountWithHeadroom = 32
+	maxCellCountWithLargeCache = 4
+)
 
 func formatAddress(port int) string {
 	return fmt.Sprintf("127.0.0.1:%d", port)
@@ -23,18 +26,31 @@ func formatAddress(port int) string {
 // describeCluster returns the manifest of config without process IDs and without the access key.
 func describeCluster(config Config) *manifest.Manifest {
 	cluster := &manifest.Manifest{SecretFile: filepath.Join(config.Directory, manifest.SecretFileName)}
-	for number := 1; number <= config.CoordinatorCount; number++ {
-		cluster.Coordinators = append(cluster.Coordinators, formatAddress(config.getPort(manifest.RoleCoordinator, number)))
-	}
-	addNodes := func(role manifest.Role, count int) {
+	ports := config.assignPorts()
+	addNodes := func(cell manifest.Cell, role manifest.Role, count int, arguments ...string) {
 		for number := 1; number <= count; number++ {
-			cluster.Nodes = append(cluster.Nodes,
-				config.DescribeNode(role, number, config.getPort(role, number), cluster.Coordinators))
+			port := ports[nodeID{cell.Number, role, number}]
+			cluster.Nodes = append(cluster.Nodes, config.DescribeCellNode(cell, role, number, port, arguments...))
 		}
 	}
-	addNodes(manifest.RoleCoordinator, config.CoordinatorCount)
-	addNodes(manifest.RoleVolume, config.VolumeCount)
-	addNodes(manifest.RoleGateway, config.GatewayCount)
+	var cells []manifest.Cell
+	var cellAddresses, gatewayArguments []string
+	for cellNumber := range config.countCells() {
+		cell := manifest.Cell{Number: cellNumber}
+		for number := 1; number <= config.CoordinatorCount; number++ {
+			address := formatAddress(ports[nodeID{cellNumber, manifest.RoleCoordinator, number}])
+			if cell.Coordinators = append(cell.Coordinators, address); cellNumber > 0 {
+				cellAddresses = append(cellAddresses, fmt.Sprintf("%d=%s", cellNumber, address))
+			}
+		}
+		addNodes(cell, manifest.RoleCoordinator, config.CoordinatorCount)
+		addNodes(cell, manifest.RoleVolume, config.VolumeCount)
+		cells = append(cells, cell)
+	}
+	if cluster.Coordinators = cells[0].Coordinators; len(cells) > 1 {
+		cluster.Cells, gatewayArguments = cells, []string{"--cell-addresses", strings.Join(cellAddresses, ",")}
+	}
+	addNodes(cells[0], manifest.RoleGateway, config.GatewayCount, gatewayArguments...)
 
 	gatewayFlags, scheme := config.NodeFlags[manifest.RoleGateway], "http://"
 	if gatewayFlags["tls-cert"] != "" {
@@ -47,9 +63,16 @@ func describeCluster(config Config) *manifest.Manifest {
 	return cluster
 }
 
-// DescribeNode returns the paths and the command line of a node that listens on port and port+1.
+// DescribeNode is DescribeCellNode for cell 0.
 func (c Config) DescribeNode(role manifest.Role, number, port int, coordinators []string) manifest.Node {
-	name := fmt.Sprintf("%s-%d", role, number)
+	return c.DescribeCellNode(manifest.Cell{Coordinators: coordinators}, role, number, port)
+}
+
+// DescribeCellNode returns the paths and the command line, with arguments, of a node that listens on port and port+1.
+func (c Config) DescribeCellNode(
+	cell manifest.Cell, role manifest.Role, number, port int, arguments ...string,
+) manifest.Node {
+	name := manifest.FormatNodeName(cell.Number, role, number)
 	node := manifest.Node{
 		Name:       name,
 		Role:       role,
@@ -59,12 +82,13 @@ func (c Config) DescribeNode(role manifest.Role, number, port int, coordinators 
 		Address:    formatAddress(port),
 	}
 	if role != manifest.RoleGateway {
-		node.DataDirectory = filepath.Join(c.Directory, name)
+		node.Cell, node.DataDirectory = &cell.Number, filepath.Join(c.Directory, name)
 		node.Argv = append(node.Argv, "--data-dir", node.DataDirectory)
 	}
 	node.Argv = append(node.Argv, "--listen", node.Address, "--metrics-listen", node.GetMetricsAddress(),
-		"--coordinator-addresses", strings.Join(coordinators, ","),
+		"--coordinator-addresses", strings.Join(cell.Coordinators, ","),
 		"--secret-file", filepath.Join(c.Directory, deploy.GetSecretFileName(deploy.GetCredentialRole(role))))
+	node.Argv = append(node.Argv, arguments...)
 	if role == manifest.RoleVolume {
 		node.FailureDomain = name
 		if c.FailureDomainCount > 0 {
@@ -74,12 +98,15 @@ func (c Config) DescribeNode(role manifest.Role, number, port int, coordinators 
 	}
 	flags := map[string]string{"max-cores": fmt.Sprint(c.computeCoreShare(role, runtime.GOMAXPROCS(0)))}
 	// Even an idle volume fills its headroom with garbage in the end.
-	if role == manifest.RoleVolume && c.VolumeCount > maxVolumeCountWithHeadroom {
+	if role == manifest.RoleVolume && c.countCells()*c.VolumeCount > maxVolumeCountWithHeadroom {
 		flags["gc-headroom"], flags["read-cache-size"] = "0", "64MiB"
 	}
 	// A coordinator's default assumes that it has the machine to itself.
 	if role == manifest.RoleCoordinator {
 		flags["metadata-cache-size"] = "1GiB"
+		if c.countCells() > maxCellCountWithLargeCache {
+			flags["metadata-cache-size"] = "256MiB"
+		}
 		if path := findRootKeyFile(c.Directory); path != "" {
 			flags["root-key-file"] = path
 		}
@@ -99,7 +126,7 @@ func (c Config) DescribeNode(role manifest.Role, number, port int, coordinators 
 func (l Layout) computeCoreShare(role manifest.Role, coreCount int) int {
 	const minShare = 2
 	nodeCount := map[manifest.Role]int{
-		manifest.RoleCoordinator: l.CoordinatorCount, manifest.RoleVolume: l.VolumeCount,
+		manifest.RoleCoordinator: l.countCells() * l.CoordinatorCount, manifest.RoleVolume: l.countCells() * l.VolumeCount,
 		manifest.RoleGateway: l.GatewayCount,
 	}[role]
 	return max(coreCount/2/nodeCount, minShare)

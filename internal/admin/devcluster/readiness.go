@@ -12,6 +12,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/admin/reconcile"
 	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/base/monitor"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -32,8 +33,12 @@ func (l *launcher) waitUntilReady(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	admin := operator.NewClient(network, l.cluster.Coordinators)
-	defer admin.Close()
+	var admins []*operator.Client
+	for _, cell := range l.cluster.ListCells() {
+		admin := operator.NewClient(network, cell.Coordinators)
+		defer admin.Close()
+		admins = append(admins, admin)
+	}
 
 	var exitErr error
 	startTime, progressTime := time.Now(), time.Now()
@@ -41,7 +46,7 @@ func (l *launcher) waitUntilReady(ctx context.Context) error {
 		if exitErr = l.checkRequiredNodes(l.checkNodeRunning, l.isNew()); exitErr != nil {
 			return nil
 		}
-		err := l.checkReady(ctx, admin, l.isNew() || time.Since(startTime) < allNodesTimeout)
+		err := l.checkReady(ctx, network, admins, l.isNew() || time.Since(startTime) < allNodesTimeout)
 		if err != nil && time.Since(progressTime) > progressInterval {
 			progressTime = time.Now()
 			l.config.Logger.Info("waiting for the cluster", "reason", err)
@@ -59,8 +64,11 @@ func (l *launcher) isNew() bool {
 	return l.settings.AccessKeyID == ""
 }
 
-func (l *launcher) checkReady(ctx context.Context, admin *operator.Client, requiresAllNodes bool) error {
-	if err := l.checkIsRaised(ctx, admin); err != nil {
+// checkReady takes an operator for each cell.
+func (l *launcher) checkReady(
+	ctx context.Context, network rpc.Network, admins []*operator.Client, requiresAllNodes bool,
+) error {
+	if err := l.checkIsRaised(ctx, admins[0]); err != nil {
 		return err
 	}
 	if err := l.checkRequiredNodes(l.checkNodeReady, requiresAllNodes); err != nil {
@@ -70,11 +78,37 @@ func (l *launcher) checkReady(ctx context.Context, admin *operator.Client, requi
 	if requiresAllNodes {
 		volumeCount = l.config.VolumeCount
 	}
-	if err := admin.CheckWritable(ctx, volumeCount); err != nil {
+	for _, admin := range admins {
+		if err := admin.CheckWritable(ctx, volumeCount); err != nil {
+			return err
+		}
+	}
+	l.cluster.ClusterID = protocol.FormatClusterID(admins[0].Router.GetVolumes().ClusterID)
+	for index := range l.cluster.Cells {
+		l.cluster.Cells[index].ClusterID = protocol.FormatClusterID(admins[index].Router.GetVolumes().ClusterID)
+	}
+	if err := l.addCells(ctx, network); err != nil {
 		return err
 	}
-	l.cluster.ClusterID = protocol.FormatClusterID(admin.Router.GetVolumes().ClusterID)
 	return l.ensureAccessKey(ctx)
+}
+
+// addCells joins the cells that have yet to be added. A new cluster then divides its slots equally.
+func (l *launcher) addCells(ctx context.Context, network rpc.Network) error {
+	cells := l.cluster.ListCells()
+	for _, cell := range cells[l.settings.AddedCellCount+1:] {
+		if _, err := reconcile.AddCell(ctx, reconcile.Config{Network: network, Cells: cells[:1]}, cell); err != nil {
+			return fmt.Errorf("add cell %d: %w", cell.Number, err)
+		}
+		l.settings.AddedCellCount++
+		if err := writeSettings(l.config.Directory, l.settings); err != nil {
+			return err
+		}
+	}
+	if len(cells) == 1 || !l.isNew() {
+		return nil
+	}
+	return reconcile.DivideSlots(ctx, reconcile.Config{Network: network, Cells: cells})
 }
 
 // checkIsRaised returns an error if the directory of an earlier release needs a raise before it accepts puts. It then
@@ -93,16 +127,18 @@ func (l *launcher) checkIsRaised(ctx context.Context, admin *operator.Client) er
 		fmt.Errorf("the upgrade is unfinished: run 'zalstore cluster-version raise --cluster %s'", path))
 }
 
-// checkRequiredNodes returns an error of check if it fails for more nodes of one role than a put can do without, or,
-// with requiresAllNodes, for any node.
+// checkRequiredNodes returns an error of check if it fails for more nodes of one role and cell than a put can do
+// without, or, with requiresAllNodes, for any node.
 func (l *launcher) checkRequiredNodes(check func(nodeIndex int) error, requiresAllNodes bool) error {
 	spareCounts := map[manifest.Role]int{
 		manifest.RoleCoordinator: l.config.CoordinatorCount / 2,
 		manifest.RoleVolume:      l.config.VolumeCount - protocol.PutLayout.CountShards(),
 	}
+	failureCounts := map[nodeID]int{}
 	for index, node := range l.cluster.Nodes {
 		if err := check(index); err != nil {
-			if spareCounts[node.Role]--; requiresAllNodes || spareCounts[node.Role] < 0 {
+			group := nodeID{cell: *cmp.Or(node.Cell, new(0)), role: node.Role}
+			if failureCounts[group]++; requiresAllNodes || failureCounts[group] > spareCounts[node.Role] {
 				return err
 			}
 		}
