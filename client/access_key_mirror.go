@@ -46,9 +46,11 @@ func (c *Client) NewAccessKeyMirror() *AccessKeyMirror {
 
 // GuardCells makes the client send no request to one of several cells unless List has reported that cell's revocations
 // within maxAge. It is for a server that authorizes requests with the results of List, and must precede the first List.
-func (m *AccessKeyMirror) GuardCells(maxAge time.Duration) {
+// The server calls stop when it ends.
+func (m *AccessKeyMirror) GuardCells(maxAge time.Duration) (stop func()) {
 	m.revocations.maxAge = maxAge
 	m.client.keyListGuard.Store(m.revocations)
+	return func() { m.client.keyListGuard.CompareAndSwap(m.revocations, nil) }
 }
 
 // List returns what [Client.ListAccessKeys] does, without the keys that any cell has reported as revoked. It needs only

@@ -125,27 +125,9 @@ func (c *Client) queryBuckets(ctx context.Context, query *protocol.Query) (*prot
 				return bucket.Name > getLast(result.Buckets).Name
 			})
 		}
-		for _, bucket := range result.Buckets {
-			index, isFound := slices.BinarySearchFunc(total.Buckets, bucket.Name,
-				func(other *protocol.Bucket, name string) int { return strings.Compare(other.Name, name) })
-			if isFound {
-				addUsage(total.Buckets[index].Usage, bucket.Usage)
-			}
-		}
+		protocol.AddBucketUsage(total.Buckets, result.Buckets)
 	}
 	return total, nil
-}
-
-func addUsage(total, part *protocol.BucketUsage) {
-	if total == nil || part == nil {
-		return
-	}
-	total.ObjectCount += part.ObjectCount
-	total.Bytes += part.Bytes
-	total.HasBytes = total.HasBytes && part.HasBytes
-	total.NoncurrentCount += part.NoncurrentCount
-	total.NoncurrentBytes += part.NoncurrentBytes
-	total.DeleteMarkerCount += part.DeleteMarkerCount
 }
 
 func decodeBucket(bucket *protocol.Bucket) BucketInfo {

@@ -121,10 +121,10 @@ func (c *Config) validate() error {
 
 // listSeeds returns the cell of c.Coordinators, followed by c.OtherCells.
 func (c *Config) listSeeds() ([]routing.Seed, error) {
-	first, err := CellConfig{Coordinators: c.Coordinators, ClusterID: c.ClusterID}.parseSeed()
+	first, err := routing.ParseSeed(0, c.Coordinators, c.ClusterID)
 	seeds := []routing.Seed{first}
 	for _, cell := range c.OtherCells {
-		seed, cellErr := cell.parseSeed()
+		seed, cellErr := routing.ParseSeed(cell.Number, cell.Coordinators, cell.ClusterID)
 		if slices.ContainsFunc(seeds[1:], func(other routing.Seed) bool { return other.Number == seed.Number }) {
 			cellErr = errors.New("the cell is listed twice")
 		}
@@ -133,27 +133,6 @@ func (c *Config) listSeeds() ([]routing.Seed, error) {
 		}
 	}
 	return seeds, err
-}
-
-func (c CellConfig) parseSeed() (seed routing.Seed, err error) {
-	seed = routing.Seed{Number: uint32(c.Number), Addresses: c.Coordinators}
-	if c.Number < 0 || c.Number > protocol.MaxCellNumber {
-		return seed, fmt.Errorf("expected a number from 0 to %d", protocol.MaxCellNumber)
-	}
-	if len(c.Coordinators) == 0 {
-		return seed, errors.New("no coordinator address is configured, expected at least 1 host:port")
-	}
-	for _, address := range c.Coordinators {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return seed, fmt.Errorf("coordinator is %q, expected host:port: %w", address, err)
-		}
-	}
-	if c.ClusterID != "" {
-		if seed.ClusterID, err = protocol.ParseClusterID(c.ClusterID); err != nil {
-			return seed, fmt.Errorf("cluster ID is %q, %w", c.ClusterID, err)
-		}
-	}
-	return seed, nil
 }
 
 func (c *Config) newNetwork() (rpc.Network, error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -105,6 +106,19 @@ func (a clusterAccess) newOperator(network rpc.Network) *operator.Client {
 	return admin
 }
 
+// newCells returns an administrative client of all cells, which the caller must close.
+func (a clusterAccess) newCells(network rpc.Network) (*operator.Cells, error) {
+	seeds := []routing.Seed{{Addresses: a.coordinators, ClusterID: a.clusterID}}
+	for _, cell := range a.otherCells {
+		seed, err := routing.ParseSeed(cell.Number, cell.Coordinators, cell.ClusterID)
+		if err != nil {
+			return nil, newUsageError("cell %d of the --cluster file: %w", cell.Number, err)
+		}
+		seeds = append(seeds, seed)
+	}
+	return operator.NewCells(network, seeds), nil
+}
+
 func (f *clusterFlags) loadAccess() (clusterAccess, error) {
 	cluster, err := f.loadManifest()
 	if err != nil {
@@ -178,5 +192,27 @@ func (f *clusterFlags) withOperator(
 		admin := access.newOperator(network)
 		defer admin.Close()
 		return run(command.Context(), admin, arguments)
+	}
+}
+
+// withAllCells is withOperator for a command that spans the cells.
+func (f *clusterFlags) withAllCells(
+	run func(ctx context.Context, cells *operator.Cells, arguments []string) error,
+) runFunction {
+	return func(command *cobra.Command, arguments []string) error {
+		access, err := f.loadAccess()
+		if err != nil {
+			return err
+		}
+		network, err := rpc.NewTLSNetwork(access.secret)
+		if err != nil {
+			return err
+		}
+		cells, err := access.newCells(network)
+		if err != nil {
+			return err
+		}
+		defer cells.Close()
+		return run(command.Context(), cells, arguments)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
 )
 
 func newCoordinatorCommand() *cobra.Command {
@@ -65,10 +66,11 @@ leadership first. The status page is at / on --metrics-listen.`,
 			config.Registerer, config.SetReadiness = environment.monitor.Registry, environment.monitor.SetReadiness
 			// The status page finds the leader through this coordinator even if all configured ones get replaced.
 			addresses := slices.Sorted(slices.Values(append([]string{config.AdvertiseAddress}, environment.coordinators...)))
-			admin := operator.NewClient(environment.network, slices.Compact(addresses))
-			defer admin.Close()
-			environment.monitor.HandleProtected("GET /{$}", statuspage.NewHandler(admin.ProbeCluster))
-			environment.monitor.HandleProtected("GET /targets", statuspage.NewTargetsHandler(admin.GetReport))
+			cells := operator.NewCells(environment.network, []routing.Seed{{Addresses: slices.Compact(addresses)}})
+			defer cells.Close()
+			environment.monitor.HandleProtected("GET /{$}", statuspage.NewHandler(cells.ProbeFirstCell))
+			environment.monitor.HandleProtected("GET /targets", statuspage.NewTargetsHandler(
+				cells.GetFirstCell().GetReport, cells.FormatFirstCellNumber))
 			config.Release = getVersion()
 			requestLogger, logWriter := node.log.startRequestLogger(environment)
 			defer logWriter.Close()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/console"
 	"github.com/zalvora/zalstore/internal/admin/deploy"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const initInstructions = `
@@ -39,20 +40,39 @@ Then create an access key, on this machine:
   zalstore key create uploader --read-write '*'
 `
 
+const cellInstructions = `
+Copy to each machine of the new cell the files of its role:
+
+  coordinator: %[2]s/cluster.json %[2]s/coordinator-*.env coordinator.secret root.key
+  volume:      %[2]s/cluster.json %[2]s/volume-example.env volume.secret
+
+All cells share the secrets and the root key. Install and start the coordinators and
+volumes as for the first cell. Then, on this machine:
+
+  export ZALSTORE_CLUSTER=%[1]s/cluster.json
+  zalstore status --cluster %[1]s/%[2]s/cluster.json --wait 1m
+  zalstore cell add %[3]d %[1]s/%[2]s/cluster.json --backup-dir DIR
+  zalstore cell move --slots FIRST-LAST --to %[3]d --backup-dir DIR
+`
+
 func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Generate the secret and configuration of a cluster of real machines",
 		Long: `Generate a secret for each role, a cluster.json and the environment files that the
 systemd units read. Whoever holds cluster.secret or coordinator.secret has full
-access to the cluster. No existing file is overwritten.`,
-		Example: `  zalstore init --coordinator-addresses meta-1:7100,meta-2:7100,meta-3:7100`,
-		Args:    cobra.NoArgs,
+access to the cluster. No existing file is overwritten.
+
+With --cell, it generates the files of a further cell, below the existing --dir.`,
+		Example: `  zalstore init --coordinator-addresses meta-1:7100,meta-2:7100,meta-3:7100
+  zalstore init --cell 1 --coordinator-addresses meta-4:7100,meta-5:7100,meta-6:7100`,
+		Args: cobra.NoArgs,
 	}
 	output := console.AddJSONFlag(command)
 	directory := command.Flags().String("dir", "zalstore-config", "`directory` to write to")
 	addressTexts := command.Flags().StringSlice("coordinator-addresses", nil,
 		"comma-separated `host:port` of the 3 or 5 coordinators (required)")
+	cell := command.Flags().Int("cell", 0, "`number` of a further cell of the cluster in --dir")
 	cobra.CheckErr(command.MarkFlagRequired("coordinator-addresses"))
 	command.RunE = func(*cobra.Command, []string) error {
 		coordinators, err := parseCoordinatorAddresses(*addressTexts)
@@ -62,7 +82,17 @@ access to the cluster. No existing file is overwritten.`,
 		if len(coordinators) != 3 && len(coordinators) != 5 {
 			return newUsageError("--coordinator-addresses lists %d, expected 3 or 5", len(coordinators))
 		}
-		paths, err := deploy.WriteConfiguration(*directory, coordinators)
+		var paths []string
+		instructions := fmt.Sprintf(initInstructions, console.QuoteForShell(*directory))
+		switch {
+		case *cell < 0 || *cell > protocol.MaxCellNumber:
+			return newUsageError("--cell is %d, expected 1 to %d", *cell, protocol.MaxCellNumber)
+		case *cell == 0:
+			paths, err = deploy.WriteConfiguration(*directory, coordinators)
+		default:
+			paths, err = deploy.WriteCellConfiguration(*directory, *cell, coordinators)
+			instructions = fmt.Sprintf(cellInstructions, console.QuoteForShell(*directory), fmt.Sprint("cell-", *cell), *cell)
+		}
 		if err != nil {
 			return err
 		}
@@ -70,7 +100,7 @@ access to the cluster. No existing file is overwritten.`,
 			for _, path := range paths {
 				fmt.Fprintln(text, "Wrote", path)
 			}
-			fmt.Fprintf(text, initInstructions, console.QuoteForShell(*directory))
+			fmt.Fprint(text, instructions)
 		})
 	}
 	return command

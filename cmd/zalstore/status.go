@@ -21,22 +21,24 @@ func newStatusCommand() *cobra.Command {
 A cluster is healthy if every coordinator has caught up, every volume is writable
 or draining and answers at its address, and every chunk has 3 available replicas.
 Any one node may then stop. The exit code is 0 only if the cluster is healthy;
-warnings do not change it.`,
+warnings do not change it.
+
+With several cells, it adds them up, and checks that each slot has one owner.`,
 		Example: `  zalstore status
   systemctl restart zalstore-coordinator@1 && zalstore status --wait 5m   # one step of a rolling restart`,
 		Args: cobra.NoArgs,
 	}
 	cluster, output := addClusterFlags(command), console.AddJSONFlag(command)
 	timeout := command.Flags().Duration("wait", 0, "wait this long for the cluster to be healthy, and fail if it is not")
-	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
+	command.RunE = cluster.withAllCells(func(ctx context.Context, cells *operator.Cells, _ []string) error {
 		var report *health.Report
 		var err error
 		if *timeout > 0 {
 			ctx, cancel := context.WithTimeoutCause(ctx, *timeout, fmt.Errorf("cluster is not healthy after %v", *timeout))
 			defer cancel()
-			report, err = admin.WaitForHealthyReport(ctx, console.Progress.ShowMessage)
+			report, err = operator.WaitForHealth(ctx, cells.ProbeAllCells, console.Progress.ShowMessage)
 		} else {
-			report, err = admin.ProbeCluster(ctx)
+			report, err = cells.ProbeAllCells(ctx)
 		}
 		if err != nil {
 			return err

@@ -1,10 +1,11 @@
 # Alert rules for one cluster, grouped by the promise that is at risk. They expect the --metrics-listen address of
-# every node to be scraped by a job named "zalstore".
+# every node to be scraped by a job named "zalstore". With several cells, coordinators and volumes need the label
+# "cell", which a coordinator's /targets sets.
 groups:
   - name: zalstore-durability
     rules:
       - alert: ZalstoreChunksUnderReplicated
-        expr: max(zalstore_chunks_under_replicated) > 0
+        expr: max by (cell) (zalstore_chunks_under_replicated) > 0
         # 5 minutes until a volume is declared lost, and 30 for its repair.
         for: 35m
         labels: {severity: critical}
@@ -13,35 +14,35 @@ groups:
           action: Restart the volumes that 'zalstore status' lists as down, or raise 'zalstore repair-rate'.
       # A coordinator that is cut off finds every volume down, so these rules believe only the leader.
       - alert: ZalstoreChunksUnreadable
-        expr: max(zalstore_chunks_unreadable and zalstore_raft_is_leader == 1) > 0
+        expr: max by (cell) (zalstore_chunks_unreadable and zalstore_raft_is_leader == 1) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} chunks have no readable replica, so gets of their objects fail."
           action: Bring back any of the volumes that 'zalstore status' lists as down, and erase none of their disks.
       - alert: ZalstoreChunksWithOneReplica
-        expr: max(zalstore_chunks_one_readable and zalstore_raft_is_leader == 1) > 0
+        expr: max by (cell) (zalstore_chunks_one_readable and zalstore_raft_is_leader == 1) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} chunks have one readable replica, so the next disk failure can lose them."
           action: Stop no volume. Restart those that are down, or drain them to begin their repair at once.
       - alert: ZalstoreMassOutage
-        expr: max(zalstore_repair_mass_outage and zalstore_raft_is_leader == 1) > 0
+        expr: max by (cell) (zalstore_repair_mass_outage and zalstore_raft_is_leader == 1) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: Over a third of the volumes are down, so only chunks with one readable replica are repaired.
           action: Restore their power or network, and drain those that will not return.
       - alert: ZalstoreChunksShareDomain
-        expr: max(zalstore_chunks_sharing_domain + zalstore_chunks_sharing_domain_recounting) > 0
+        expr: max by (cell) (zalstore_chunks_sharing_domain + zalstore_chunks_sharing_domain_recounting) > 0
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: Chunks have had several replicas in one failure domain, or an unknown number may have, for an hour.
           action: Repair separates them once a third domain has a writable volume. Restart or add one.
       - alert: ZalstoreVolumesInMaintenance
-        expr: max(zalstore_volumes_in_maintenance) > 0
+        expr: max by (cell) (zalstore_volumes_in_maintenance) > 0
         for: 1h
         labels: {severity: warning}
         annotations:
@@ -49,8 +50,8 @@ groups:
           action: When the work is done, run 'zalstore volume maintenance' with --end.
       - alert: ZalstoreRepairStalled
         expr: >-
-          max(zalstore_repair_backlog_replicas - zalstore_repair_deferred_replicas) > 0
-          and sum(rate(zalstore_repair_copies_total[5m])) == 0
+          max by (cell) (zalstore_repair_backlog_replicas - zalstore_repair_deferred_replicas) > 0
+          and sum by (cell) (rate(zalstore_repair_copies_total[5m])) == 0
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -63,20 +64,20 @@ groups:
           summary: Replicas on {{ $labels.instance }} have failed verification.
           action: Repair replaces them. If it recurs, drain the volume and replace its disk.
       - alert: ZalstoreVolumesAhead
-        expr: max(zalstore_volumes_ahead) > 0
+        expr: max by (cell) (zalstore_volumes_ahead) > 0
         labels: {severity: critical}
         annotations:
           summary: Volumes have seen changes that the metadata lacks, so the coordinators were probably rolled back.
           action: Restore the newest metadata or, if there is none, run 'zalstore volume dismiss'.
       - alert: ZalstoreErasuresUnconfirmed
-        expr: sum(increase(zalstore_volume_unconfirmed_erasures_total[5m])) > 0
+        expr: sum by (cell) (increase(zalstore_volume_unconfirmed_erasures_total[5m])) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: No majority of the coordinators confirms erasures, so disk space is not freed.
           action: Resolve what 'zalstore status' reports about the coordinators, and check that volumes reach all of them.
       - alert: ZalstoreClusterVersionNotRaised
-        expr: max(zalstore_cluster_version) < min(zalstore_cluster_version_supported)
+        expr: max by (cell) (zalstore_cluster_version) < min by (cell) (zalstore_cluster_version_supported)
         for: 1h
         labels: {severity: warning}
         annotations:
@@ -90,55 +91,55 @@ groups:
           summary: Node {{ $labels.instance }} is down or not ready, so fewer further failures are tolerated.
           action: Read its log and restart it. A restart on an empty disk is safe.
       - alert: ZalstoreTooFewFailureDomains
-        expr: max(zalstore_failure_domains_writable) < 3
+        expr: max by (cell) (zalstore_failure_domains_writable) < 3
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: Fewer than 3 failure domains have a writable volume, so replicas of a new object share one.
           action: Restart or add volumes in a third domain, or correct their --failure-domain.
       - alert: ZalstoreCoordinatorsShareDomain
-        expr: 2 * max(sum by (failure_domain) (zalstore_coordinator_is_voter{failure_domain!=""})) >= max(zalstore_raft_voters)
+        expr: 2 * max by (cell) (sum by (cell, failure_domain) (zalstore_coordinator_is_voter{failure_domain!=""})) >= max by (cell) (zalstore_raft_voters)
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: One failure domain has at least half of the voting coordinators, so its loss stops the cluster.
           action: Replace a coordinator with one in another domain, or correct its --failure-domain.
       - alert: ZalstoreTooFewCoordinators
-        expr: max(zalstore_raft_voters) < 3
+        expr: max by (cell) (zalstore_raft_voters) < 3
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: Fewer than 3 coordinators vote, so the failure of one stops the cluster.
           action: Run 'zalstore coordinator add'.
       - alert: ZalstoreRootKeyMissing
-        expr: max(zalstore_root_key_missing) > 0
+        expr: max by (cell) (zalstore_root_key_missing) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: The cluster lacks its root key, so it refuses volumes or does not encrypt.
           action: Run 'zalstore status', and follow what it says.
       - alert: ZalstoreRootKeyNotBackedUp
-        expr: max(zalstore_root_key_not_backed_up) > 0
+        expr: max by (cell) (zalstore_root_key_not_backed_up) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: No backup holds the root key, without which no object can be decrypted.
           action: Run 'zalstore backup'.
       - alert: ZalstoreBackupOverdue
-        expr: max(zalstore_backup_age_seconds) > 26 * 3600
+        expr: max by (cell) (zalstore_backup_age_seconds) > 26 * 3600
         labels: {severity: warning}
         annotations:
           summary: The metadata has had no verified backup for 26 hours.
           action: Run 'zalstore backup', and check the job that should have.
       - alert: ZalstoreReplicasRetained
-        expr: max(zalstore_volumes_retaining) > 0
+        expr: max by (cell) (zalstore_volumes_retaining) > 0
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: Volumes retain replicas from before a restore, which are neither repaired nor freed.
           action: Run 'zalstore retained recover', reinstate what the application confirms, and release the rest.
       - alert: ZalstoreLifecyclesSuspended
-        expr: max(zalstore_lifecycles_suspended) > 0
+        expr: max by (cell) (zalstore_lifecycles_suspended) > 0
         for: 1h
         labels: {severity: warning}
         annotations:
@@ -182,14 +183,23 @@ groups:
           summary: The certificate of gateway {{ $labels.instance }} has expired, or does within 14 days.
           action: Install a new one; the gateway loads it by itself.
       - alert: ZalstoreNoLeader
-        expr: absent(zalstore_raft_is_leader == 1)
+        expr: >-
+          absent(zalstore_raft_is_leader == 1)
+          or (group by (cell) (up{job="zalstore", cell!=""}) unless on (cell) zalstore_raft_is_leader == 1)
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: No coordinator is the leader, so all requests are refused.
+          summary: No coordinator of a cell is the leader, so all requests for its keys are refused.
           action: Restart or reconnect the coordinators that 'zalstore status' lists as down.
+      - alert: ZalstoreSlotsWithoutOneOwner
+        expr: sum(max by (cell) (zalstore_slots_owned)) != 4096
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The cells own {{ $value }} slots instead of 4,096, or Prometheus does not scrape all of them.
+          action: Run 'zalstore status', which names the slots. Start the cells of their move, or run 'zalstore cell reconcile'.
       - alert: ZalstoreWitnessMajorityLost
-        expr: max(zalstore_raft_witness_majority_lost) == 1
+        expr: max by (cell) (zalstore_raft_witness_majority_lost) == 1
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -202,34 +212,34 @@ groups:
           summary: Something truncated or deleted files of the running coordinator {{ $labels.instance }}, which restored them.
           action: Stop whatever deletes them. The files of a stopped coordinator would be lost.
       - alert: ZalstoreFrequentElections
-        expr: max(delta(zalstore_raft_term[10m]) and zalstore_raft_term offset 10m > 0) > 5
+        expr: max by (cell) (delta(zalstore_raft_term[10m]) and zalstore_raft_term offset 10m > 0) > 5
         labels: {severity: warning}
         annotations:
           summary: There were more than 5 elections in 10 minutes.
           action: Check the coordinators' network and the latency of their log syncs.
       - alert: ZalstoreClocksDisagree
-        expr: max(zalstore_clocks_disagree) > 0
+        expr: max by (cell) (zalstore_clocks_disagree) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: The clocks of the reachable coordinators disagree, so puts and deletes are refused.
           action: Correct the wrong clock, or start the coordinator that is down.
       - alert: ZalstoreTooFewWritableVolumes
-        expr: max(zalstore_volumes_accept_puts) == 0
+        expr: max by (cell) (zalstore_volumes_accept_puts) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: Fewer than 3 volumes are writable, or all are in one failure domain, so puts are refused.
           action: Restart volumes that are down, or add volumes if the others are full.
       - alert: ZalstoreNodesSlow
-        expr: max(max_over_time(zalstore_volumes_slow[2m])) + max(max_over_time(zalstore_coordinators_slow[2m])) > 0
+        expr: max by (cell) (max_over_time(zalstore_volumes_slow[2m])) + max by (cell) (max_over_time(zalstore_coordinators_slow[2m])) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} nodes are much slower than the others, and requests avoid them."
           action: "'zalstore status' names each node and its symptom. Check its disk and its link."
       - alert: ZalstoreVolumesUnreachable
-        expr: max(zalstore_volumes_unreachable) > 0
+        expr: max by (cell) (zalstore_volumes_unreachable) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -244,21 +254,21 @@ groups:
           action: Add volumes, or remove other files from its disk.
       - alert: ZalstoreClusterAlmostFull
         expr: >-
-          3 * max(zalstore_cluster_usable_bytes) < 0.15 * sum(zalstore_volume_stored_bytes + zalstore_volume_free_bytes)
+          3 * max by (cell) (zalstore_cluster_usable_bytes) < 0.15 * sum by (cell) (zalstore_volume_stored_bytes + zalstore_volume_free_bytes)
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: Less than 15% of the volumes' space is usable for new objects.
           action: Add volumes to the failure domains with the least free space.
       - alert: ZalstoreNoHeadroom
-        expr: max(zalstore_cluster_headroom_bytes) < 0
+        expr: max by (cell) (zalstore_cluster_headroom_bytes) < 0
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: The other volumes lack the space to repair the loss of a failure domain.
           action: Add volumes outside the domain that 'zalstore status' names.
       - alert: ZalstoreCopiesWithoutDestination
-        expr: max(zalstore_repair_without_destination) > 0
+        expr: max by (cell) (zalstore_repair_without_destination) > 0
         for: 10m
         labels: {severity: critical}
         annotations:
@@ -297,8 +307,8 @@ groups:
       # The gateways' durations include their clients' transfers, so a video or a slow phone would trigger them.
       - alert: ZalstoreRequestsSlow
         expr: >-
-          histogram_quantile(0.99, sum by (le, operation) (rate(zalstore_coordinator_request_duration_seconds_bucket{operation="lookup"}[5m]))) > 0.025
-          or histogram_quantile(0.99, sum by (le, operation) (rate(zalstore_coordinator_request_duration_seconds_bucket{operation="put"}[5m]))) > 0.1
+          histogram_quantile(0.99, sum by (cell, le, operation) (rate(zalstore_coordinator_request_duration_seconds_bucket{operation="lookup"}[5m]))) > 0.025
+          or histogram_quantile(0.99, sum by (cell, le, operation) (rate(zalstore_coordinator_request_duration_seconds_bucket{operation="put"}[5m]))) > 0.1
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -339,7 +349,7 @@ groups:
           summary: The Bloom filters and table indexes of {{ $labels.instance }} need over 80% of their cache.
           action: Raise --metadata-cache-size, or add memory, and restart the coordinators one at a time.
       - alert: ZalstoreCoordinatorLagging
-        expr: zalstore_raft_applied_index < scalar(max(zalstore_raft_applied_index offset 2m))
+        expr: zalstore_raft_applied_index < on (cell) group_left max by (cell) (zalstore_raft_applied_index offset 2m)
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -351,8 +361,8 @@ groups:
       # Under load some writes are always in progress, so both rules compare the backlog with 30 s of throughput.
       - alert: ZalstoreWritesStuckInDoubt
         expr: >-
-          max(min_over_time(zalstore_puts_in_doubt[1m]) and zalstore_raft_is_leader == 1)
-          > 30 * sum(rate(zalstore_coordinator_request_duration_seconds_count{operation="put"}[1m]))
+          max by (cell) (min_over_time(zalstore_puts_in_doubt[1m]) and zalstore_raft_is_leader == 1)
+          > 30 * sum by (cell) (rate(zalstore_coordinator_request_duration_seconds_count{operation="put"}[1m]))
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -372,11 +382,18 @@ groups:
         annotations:
           summary: Volume {{ $labels.instance }} still holds bytes of replicas that it removed over an hour ago.
           action: This is expected after a mass deletion. Otherwise its disk is too slow or full.
+      - alert: ZalstoreSlotCopiesKept
+        expr: max by (cell) (zalstore_slots_released) > 0
+        for: 24h
+        labels: {severity: warning}
+        annotations:
+          summary: A cell has kept copies of moved slots for 24 hours, with content that may have been deleted since.
+          action: Run 'zalstore cell drop'.
       - alert: ZalstoreDeletionsNotDelivered
         # The queue normally holds the deletes of the last 10 minutes, each of which is a command.
         expr: >-
-          max(min_over_time(zalstore_metadata_queued_deletions[2h]))
-          > 3 * sum(increase(zalstore_coordinator_request_duration_seconds_count{operation=~"put|mutation"}[1h]))
+          max by (cell) (min_over_time(zalstore_metadata_queued_deletions[2h]))
+          > 3 * sum by (cell) (increase(zalstore_coordinator_request_duration_seconds_count{operation=~"put|mutation"}[1h]))
         for: 1h
         labels: {severity: warning}
         annotations:

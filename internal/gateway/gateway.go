@@ -104,7 +104,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	handler := newHandler(&config)
+	keyMirror := config.Client.NewAccessKeyMirror()
+	defer keyMirror.GuardCells(maxKeyAge)()
+	handler := newHandler(&config, keyMirror)
 	if err := handler.accessKeys.largeDocuments.spool.CheckDirectory(); err != nil {
 		config.Logger.Warn("slow uploads are refused once they fill the memory, because the spool is unusable", "error", err)
 	}

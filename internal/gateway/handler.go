@@ -35,9 +35,7 @@ type handler struct {
 	requestQuota admission.Quota
 }
 
-func newHandler(config *Config) *handler {
-	keyMirror := config.Client.NewAccessKeyMirror()
-	keyMirror.GuardCells(maxKeyAge)
+func newHandler(config *Config, keyMirror *client.AccessKeyMirror) *handler {
 	accessKeys := newAccessKeyCache(keyMirror.List, config.SpoolDirectory)
 	return &handler{
 		client:          config.Client,

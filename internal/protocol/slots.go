@@ -25,6 +25,11 @@ func (p SlotPhase) IsComplete() bool {
 	return p.IsReadable() || p == SlotPhase_SLOT_RELEASED
 }
 
+// IsCopy reports whether a cell with a slot in phase p may have rows of it without being its owner.
+func (p SlotPhase) IsCopy() bool {
+	return !p.IsReadable() && p != SlotPhase_SLOT_ABSENT
+}
+
 // FormatName returns the lower-case name of p, such as "owned".
 func (p SlotPhase) FormatName() string {
 	return strings.ToLower(strings.TrimPrefix(p.String(), "SLOT_"))

@@ -10,15 +10,6 @@ import (
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-// Seed is the configured way to reach one cell.
-type Seed struct {
-	// Number is only assumed for the first seed, whose views can correct it.
-	Number    uint32
-	Addresses []string
-	// ClusterID is the argument of Router.PinCluster.
-	ClusterID protocol.ClusterID
-}
-
 // Cells discovers the cells of a cluster and their slots from the views of its routers, one for each cell. A cell is
 // one Raft group with its volumes. T is what the caller keeps for each. Cells is safe for concurrent use.
 type Cells[T comparable] struct {

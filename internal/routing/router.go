@@ -28,9 +28,10 @@ var ErrClosed = errors.New("router is closed")
 // Router tracks the leader, the coordinators and the volumes of a cluster. It polls the coordinators only while a
 // call is delayed or after RequestViews, so an idle Router sends nothing.
 type Router struct {
-	rpcClient *rpc.Client
-	hedger    retry.Hedger
-	waiters   retry.WaiterPool
+	rpcClient           *rpc.Client
+	configuredAddresses []string
+	hedger              retry.Hedger
+	waiters             retry.WaiterPool
 	// lookupHedger keeps the latency of lookups apart from that of listings.
 	lookupHedger retry.Hedger
 	rounds       roundQueue
@@ -98,12 +99,13 @@ type coordinator struct {
 func New(rpcClient *rpc.Client, addresses []string) *Router {
 	ctx, cancel := context.WithCancel(context.Background())
 	router := &Router{
-		rpcClient:    rpcClient,
-		lookupHedger: retry.Hedger{IsEager: true},
-		coordinators: map[string]*coordinator{},
-		pollRequests: async.NewSignal(),
-		closed:       ctx.Done(),
-		cancel:       cancel,
+		rpcClient:           rpcClient,
+		configuredAddresses: addresses,
+		lookupHedger:        retry.Hedger{IsEager: true},
+		coordinators:        map[string]*coordinator{},
+		pollRequests:        async.NewSignal(),
+		closed:              ctx.Done(),
+		cancel:              cancel,
 	}
 	router.leader.Store(&leaderState{replaced: make(chan struct{})})
 	router.volumes.Store(&VolumeTable{})
@@ -121,6 +123,11 @@ func New(rpcClient *rpc.Client, addresses []string) *Router {
 func (r *Router) Close() {
 	r.cancel()
 	r.goroutines.Wait()
+}
+
+// GetConfiguredAddresses returns the argument of New.
+func (r *Router) GetConfiguredAddresses() []string {
+	return r.configuredAddresses
 }
 
 // RequestViews makes the router poll every coordinator soon. It does not block.

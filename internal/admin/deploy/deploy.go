@@ -63,17 +63,39 @@ const metricsEnvironment = `
 // paths. If any of them exists, it writes nothing.
 func WriteConfiguration(directory string, coordinators []string) ([]string, error) {
 	cluster := manifest.Manifest{Coordinators: coordinators, SecretFile: manifest.SecretFileName}
-	contents := map[string]string{
-		exampleVolumeFileName: volumeEnvironment + metricsEnvironment,
-		"gateway.env":         gatewayEnvironment + metricsEnvironment,
-	}
+	contents := map[string]string{"gateway.env": gatewayEnvironment + metricsEnvironment}
 	secretFiles, err := encodeSecretFiles(rpc.GenerateSecret())
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(contents, secretFiles)
 	contents[chunkcipher.RootKeyFileName] = string(chunkcipher.GenerateRootKey().EncodeFile())
-	for index, address := range coordinators {
+	return writeCellFiles(directory, cluster, contents)
+}
+
+// WriteCellConfiguration writes the manifest and the environment files of a further cell to the subdirectory "cell-N"
+// of directory, which holds the cluster's secrets and root key. If any of them exists, it writes nothing.
+func WriteCellConfiguration(directory string, number int, coordinators []string) ([]string, error) {
+	existing, err := manifest.Read(filepath.Join(directory, manifest.FileName))
+	if err != nil {
+		return nil, fmt.Errorf("--dir must be the directory of the cluster's first 'zalstore init': %w", err)
+	}
+	for _, cell := range existing.ListCells() {
+		isShared := slices.ContainsFunc(coordinators, func(address string) bool {
+			return slices.Contains(cell.Coordinators, address)
+		})
+		if cell.Number == number || isShared {
+			return nil, fmt.Errorf("the cluster already has cell %d, with the coordinators %q", cell.Number, cell.Coordinators)
+		}
+	}
+	cell := manifest.Manifest{Coordinators: coordinators, SecretFile: filepath.Join("..", manifest.SecretFileName)}
+	return writeCellFiles(filepath.Join(directory, fmt.Sprint("cell-", number)), cell, map[string]string{})
+}
+
+// writeCellFiles writes contents, which is keyed by file name, and the files that every cell has.
+func writeCellFiles(directory string, cluster manifest.Manifest, contents map[string]string) ([]string, error) {
+	contents[exampleVolumeFileName] = volumeEnvironment + metricsEnvironment
+	for index, address := range cluster.Coordinators {
 		fileName := fmt.Sprintf("coordinator-%d.env", index+1)
 		contents[fileName] = fmt.Sprintf(coordinatorEnvironment, index+1, address) + metricsEnvironment
 	}

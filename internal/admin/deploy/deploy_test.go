@@ -35,3 +35,23 @@ func TestConfigurationIsPrivateAndNeverOverwritten(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
+
+func TestFurtherCellSharesTheSecretOfTheCluster(t *testing.T) {
+	directory, first, second := t.TempDir(), []string{"a:1", "b:1", "c:1"}, []string{"d:1", "e:1", "f:1"}
+	_, err := WriteCellConfiguration(directory, 1, second)
+	require.ErrorContains(t, err, "first 'zalstore init'")
+	_, err = WriteConfiguration(directory, first)
+	require.NoError(t, err)
+	_, err = WriteCellConfiguration(directory, 1, first)
+	require.ErrorContains(t, err, "already has cell 0")
+
+	paths, err := WriteCellConfiguration(directory, 1, second)
+	require.NoError(t, err)
+	cell, err := manifest.Read(paths[0])
+	require.NoError(t, err)
+	require.Equal(t, second, cell.Coordinators)
+	require.Equal(t, filepath.Join(directory, manifest.SecretFileName), cell.SecretFile)
+	require.NoFileExists(t, filepath.Join(directory, "cell-1", "root.key"))
+	_, err = WriteCellConfiguration(directory, 1, second)
+	require.ErrorContains(t, err, "already exists")
+}

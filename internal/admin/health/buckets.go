@@ -19,6 +19,8 @@ type BucketsReport struct {
 	Count int `json:"count"`
 	// Largest is sorted by the size of all versions.
 	Largest []BucketReport `json:"largest"`
+
+	all []*protocol.Bucket
 }
 
 // BucketReport is the usage of one bucket, without replication.
@@ -39,10 +41,11 @@ func (b BucketReport) FormatBytes() string {
 	return humanize.IBytes(*b.Bytes)
 }
 
-// NewBucketsReport counts buckets and describes the largest. It modifies the slice.
+// NewBucketsReport counts buckets and describes the largest.
 func NewBucketsReport(buckets []*protocol.Bucket) *BucketsReport {
 	report := &BucketsReport{Count: len(buckets), Largest: []BucketReport{}}
-	buckets = slices.DeleteFunc(buckets, func(bucket *protocol.Bucket) bool { return bucket.Usage == nil })
+	report.all = buckets
+	buckets = slices.DeleteFunc(slices.Clone(buckets), func(bucket *protocol.Bucket) bool { return bucket.Usage == nil })
 	// The largest buckets are the last whose bytes become known, so all are ranked by object count until then.
 	lacksBytes := slices.ContainsFunc(buckets, func(bucket *protocol.Bucket) bool { return !bucket.Usage.HasBytes })
 	slices.SortStableFunc(buckets, func(left, right *protocol.Bucket) int {

@@ -1,5 +1,7 @@
 package health
 
+import "slices"
+
 // Severity is the effect of a failed check.
 type Severity int
 
@@ -21,7 +23,17 @@ type Check struct {
 }
 
 // Checks lists every check in the order of the output.
-var Checks = []Check{
+var Checks = slices.Concat(clusterChecks, cellChecks)
+
+// clusterChecks concern several cells together.
+var clusterChecks = []Check{
+	{SeverityProblem, describeDownCells, "ZalstoreNoLeader", "A cell is down"},
+	{SeverityProblem, describeMisownedSlots, "ZalstoreSlotsWithoutOneOwner", "Slots lack exactly one owner"},
+	{SeverityWarning, describeOldCopies, "ZalstoreSlotCopiesKept", "A copy of slots remains"},
+}
+
+// cellChecks concern one cell.
+var cellChecks = []Check{
 	{SeverityProblem, describeAheadVolumes, "ZalstoreVolumesAhead", "The coordinators were rolled back"},
 	{SeverityProblem, describeMissingRootKey, "ZalstoreRootKeyMissing", "The root key is missing"},
 	{SeverityProblem, describeFailedLookup, "ZalstoreNoLeader", "Requests fail"},
@@ -99,7 +111,11 @@ var Checks = []Check{
 // AssessHealth sets Problems, Warnings and IsHealthy. Whoever changes another field calls it again.
 func (r *Report) AssessHealth() {
 	r.Problems, r.Warnings = []string{}, []string{}
-	for _, check := range Checks {
+	checks := Checks
+	if r.isMerged {
+		checks = clusterChecks
+	}
+	for _, check := range checks {
 		switch line := check.Describe(r); {
 		case line == "":
 		case check.Severity == SeverityProblem:
@@ -108,5 +124,6 @@ func (r *Report) AssessHealth() {
 			r.Warnings = append(r.Warnings, line)
 		}
 	}
+	r.Problems, r.Warnings = append(r.Problems, r.cellProblems...), append(r.Warnings, r.cellWarnings...)
 	r.IsHealthy = len(r.Problems) == 0
 }

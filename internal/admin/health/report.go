@@ -46,13 +46,20 @@ type Report struct {
 	LookupError string `json:"lookup_error,omitempty"`
 	// Buckets is set by ProbeCluster if the cluster answers queries.
 	Buckets *BucketsReport `json:"buckets,omitempty"`
+	// Cells is empty for a cluster of one cell, and for a report that describes only one of several.
+	Cells []CellReport `json:"cells,omitempty"`
 
 	// RawClusterID is ClusterID as a number.
 	RawClusterID protocol.ClusterID `json:"-"`
+	// isMerged means that the report adds up Cells, whose own checks have found cellProblems and cellWarnings.
+	isMerged                   bool
+	cellProblems, cellWarnings []string
 }
 
 // CoordinatorReport is the status of one coordinator.
 type CoordinatorReport struct {
+	// Cell is set only in a report of several cells.
+	Cell *uint32 `json:"cell,omitempty"`
 	// BrokenLinks names the running nodes that the coordinator cannot call.
 	BrokenLinks string `json:"broken_links,omitempty"`
 	// SlowReason is the symptom of a slow coordinator, and UnreadyReason the answer of one that is not ready.
@@ -75,6 +82,8 @@ type CoordinatorReport struct {
 
 // VolumeReport is the status of one volume.
 type VolumeReport struct {
+	// Cell is set only in a report of several cells, each of which numbers its own volumes.
+	Cell          *uint32           `json:"cell,omitempty"`
 	ID            protocol.VolumeID `json:"id"`
 	Name          string            `json:"name"`
 	Address       string            `json:"address"`

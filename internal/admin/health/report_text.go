@@ -16,8 +16,12 @@ const maxListedVolumes = 24
 
 // WriteText writes the report with tab-separated columns.
 func (r *Report) WriteText(table io.Writer) {
-	fmt.Fprintf(table, "Cluster\t%s, version %d, term %d, applied index %d\n",
-		r.ClusterID, r.ClusterVersion, r.Term, r.AppliedIndex)
+	if r.isMerged {
+		fmt.Fprintf(table, "Cluster\t%d cells, version %d\n", len(r.Cells), r.ClusterVersion)
+	} else {
+		fmt.Fprintf(table, "Cluster\t%s, version %d, term %d, applied index %d\n",
+			r.ClusterID, r.ClusterVersion, r.Term, r.AppliedIndex)
+	}
 	if r.IsHealthy {
 		fmt.Fprintln(table, "Health\thealthy")
 	}
@@ -27,7 +31,7 @@ func (r *Report) WriteText(table io.Writer) {
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(table, "Warning\t%s\n", warning)
 	}
-	fmt.Fprintf(table, "Storage\t%s; %s of %s free%s\n", r.DescribeStorage(),
+	fmt.Fprintf(table, "Storage\t%s%s; %s of %s free%s\n", r.DescribeStorage(), r.DescribeCopies(),
 		humanize.IBytes(r.Usage.FreeBytes), humanize.IBytes(r.Usage.CapacityBytes), r.DescribeUnknownUsage())
 	r.writeSpace(table)
 	if r.Buckets != nil {
@@ -43,6 +47,13 @@ func (r *Report) WriteText(table io.Writer) {
 	}
 	if r.Repair.IsRebalancing {
 		fmt.Fprintf(table, "Rebalance\t%d volumes are moving replicas to emptier ones\n", r.Repair.RebalanceSourceCount)
+	}
+	if r.isMerged {
+		r.writeCells(table)
+		r.writeGateways(table)
+		r.writeBuckets(table)
+		fmt.Fprintln(table, "\n'zalstore status --cell N' shows the nodes of a cell.")
+		return
 	}
 
 	fmt.Fprintln(table, "\nCOORDINATOR\tSTATE\tLAG")

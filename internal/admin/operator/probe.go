@@ -126,10 +126,12 @@ func (c *Client) probeLookup(ctx context.Context) error {
 	_, err := routing.CallAny(ctx, c.Router, protocol.MethodLookup, &protocol.LookupRequest{
 		Bucket: "zalstore-status", Key: "probe", OmitChunks: true, SupportedVersion: protocol.SupportedClusterVersion,
 	})
-	if code := protocol.GetCode(err); code == protocol.Code_BUCKET_NOT_FOUND || code == protocol.Code_KEY_NOT_FOUND {
+	switch protocol.GetCode(err) {
+	case protocol.Code_BUCKET_NOT_FOUND, protocol.Code_KEY_NOT_FOUND, protocol.Code_WRONG_CELL, protocol.Code_SLOT_MOVING:
 		return nil
+	default:
+		return err
 	}
-	return err
 }
 
 // probeBuckets returns nil if the cluster does not answer the query. probeLookup reports the cause.

@@ -44,10 +44,17 @@ func (c *Client) WaitUntilHealthy(ctx context.Context, onProgress ProgressFunc) 
 }
 
 // WaitForHealthyReport is WaitUntilHealthy that returns its last report, which a further probe could contradict.
-func (c *Client) WaitForHealthyReport(ctx context.Context, onProgress ProgressFunc) (report *health.Report, err error) {
+func (c *Client) WaitForHealthyReport(ctx context.Context, onProgress ProgressFunc) (*health.Report, error) {
+	return WaitForHealth(ctx, c.ProbeCluster, onProgress)
+}
+
+// WaitForHealth is WaitForHealthyReport for the reports of probe.
+func WaitForHealth(
+	ctx context.Context, probe func(context.Context) (*health.Report, error), onProgress ProgressFunc,
+) (report *health.Report, err error) {
 	lastProblemTime := time.Now()
 	err = WaitUntil(ctx, func() (err error) {
-		report, err = c.ProbeCluster(ctx)
+		report, err = probe(ctx)
 		if err == nil && !report.IsHealthy {
 			err = errors.New(strings.Join(report.Problems, "; "))
 		}

@@ -16,9 +16,12 @@ type targetGroup struct {
 	Labels  map[string]string `json:"labels"`
 }
 
-// NewTargetsHandler lists the metrics endpoints of all nodes, those that are down included. The caller protects it.
-// Prometheus keeps its previous list after an error, as during an election.
-func NewTargetsHandler(getReport func(context.Context) (*health.Report, error)) http.Handler {
+// NewTargetsHandler lists the metrics endpoints of a cell's nodes, those that are down included. The caller protects
+// it. Prometheus keeps its previous list after an error, as during an election. getCellLabel returns the label "cell"
+// of the coordinators and volumes, or "" for none.
+func NewTargetsHandler(
+	getReport func(context.Context) (*health.Report, error), getCellLabel func() string,
+) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		report, err := getReport(request.Context())
 		if err != nil {
@@ -26,7 +29,13 @@ func NewTargetsHandler(getReport func(context.Context) (*health.Report, error)) 
 			return
 		}
 		response.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(response).Encode(listTargets(report)) // It fails only if the caller has left.
+		groups := listTargets(report)
+		for _, group := range groups {
+			if label := getCellLabel(); label != "" && group.Labels["node_role"] != "gateway" {
+				group.Labels["cell"] = label
+			}
+		}
+		_ = json.NewEncoder(response).Encode(groups) // It fails only if the caller has left.
 	})
 }
 

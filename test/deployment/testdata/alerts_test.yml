@@ -226,3 +226,26 @@ tests:
       - {series: 'zalstore_coordinator_request_duration_seconds_count{operation="put"}', values: 7+0x20}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 8m, exp_samples: []}
+
+  - name: cells are judged separately
+    interval: 30s
+    input_series:
+      - {series: 'up{job="zalstore", cell="0"}', values: 1+0x3000}
+      - {series: 'up{job="zalstore", cell="1"}', values: 1+0x3000}
+      - {series: 'zalstore_raft_is_leader{cell="0"}', values: 1+0x3000}
+      - {series: 'zalstore_raft_is_leader{cell="1"}', values: 1+0x20 0+0x10 1+0x2970}
+      - {series: 'zalstore_raft_applied_index{cell="0"}', values: 9000000+9000x3000}
+      - {series: 'zalstore_raft_applied_index{cell="1"}', values: 0+9000x3000}
+      - {series: 'zalstore_slots_owned{cell="0"}', values: 2048+0x3000}
+      - {series: 'zalstore_slots_owned{cell="1"}', values: 2048+0x20 1024+0x10 2048+0x2970}
+      - {series: 'zalstore_slots_released{cell="0"}', values: 2048+0x3000}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 9m, exp_samples: []}
+      - expr: group by (alertname, cell) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples:
+          - {labels: '{alertname="ZalstoreNoLeader", cell="1"}', value: 1}
+          - {labels: '{alertname="ZalstoreSlotsWithoutOneOwner"}', value: 1}
+      - expr: group by (alertname, cell) (ALERTS{alertstate="firing"})
+        eval_time: 24h30m
+        exp_samples: [{labels: '{alertname="ZalstoreSlotCopiesKept", cell="0"}', value: 1}]

@@ -1,0 +1,21 @@
+package coordinator
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+func (c *coordinator) registerSlotMetrics(factory promauto.Factory) {
+	addGauge := func(name, help string, isCounted func(protocol.SlotPhase) bool) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			return float64(c.store.GetSlotTable().SelectSlots(isCounted).Len())
+		})
+	}
+	addGauge("zalstore_slots_owned", "Hash slots that this cell owns, of 4,096.", protocol.SlotPhase.IsReadable)
+	addGauge("zalstore_slots_copied", "Hash slots of which this cell has a copy without being their owner.",
+		protocol.SlotPhase.IsCopy)
+	addGauge("zalstore_slots_released", "Those copied slots that wait for 'zalstore cell drop'.",
+		func(phase protocol.SlotPhase) bool { return phase == protocol.SlotPhase_SLOT_RELEASED })
+}
