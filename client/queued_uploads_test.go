@@ -17,6 +17,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/base/disconnect"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 // newSenderContext returns the context of a request that a gateway has received from caller.
@@ -24,8 +25,22 @@ func newSenderContext(ctx context.Context, caller *admission.Caller) context.Con
 	return admission.NewTicket(disconnect.WithDetector(ctx, timeoutSender{time.Now().Add(time.Minute)}), caller)
 }
 
+const formRefusal = "the only upload of the other access key was refused"
+
 func TestFormsOfOneAccessKeyDoNotLockOutThoseOfAnother(t *testing.T) {
-	const failure = "the only upload of the other access key was refused"
+	requireFormIsStoredBesideBacklog(t, 0)
+}
+
+// The waiting puts hold no memory, but keep the access key with the forms below its share of the waiters.
+func TestFormsOfOneAccessKeyDoNotLockOutThoseOfAnotherBesideWaitingPuts(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title: "Two busy access keys can lock out the forms of others", Failure: formRefusal,
+	})
+	requireFormIsStoredBesideBacklog(t, 60)
+}
+
+// requireFormIsStoredBesideBacklog sends one form, after putCount puts and many forms of two other access keys.
+func requireFormIsStoredBesideBacklog(t *testing.T, putCount int) {
 	// The link carries the replicas of one form in 4 s.
 	const formBytes, formCount = 5 << 20, 30
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
@@ -40,7 +55,13 @@ func TestFormsOfOneAccessKeyDoNotLockOutThoseOfAnother(t *testing.T) {
 		var uploads sync.WaitGroup
 		defer uploads.Wait()
 		defer cancel()
-		content, busyCaller := generateContent(formBytes), new(admission.Caller)
+		content, busyCaller, putCaller := generateContent(formBytes), new(admission.Caller), new(admission.Caller)
+		for index := range putCount {
+			uploads.Go(func() {
+				_, _ = gateway.Put(newSenderContext(ctx, putCaller), bucket, fmt.Sprint("put", index), bytes.NewReader(content),
+					&client.PutOptions{Size: formBytes})
+			})
+		}
 		for index := range formCount {
 			uploads.Go(func() {
 				_, _ = gateway.Put(newSenderContext(ctx, busyCaller), bucket, fmt.Sprint(index), bytes.NewReader(content), nil)
@@ -48,7 +69,7 @@ func TestFormsOfOneAccessKeyDoNotLockOutThoseOfAnother(t *testing.T) {
 			time.Sleep(200 * time.Millisecond)
 		}
 		_, err = gateway.Put(newSenderContext(ctx, new(admission.Caller)), bucket, "other", bytes.NewReader(content), nil)
-		require.NoError(t, err, failure)
+		require.NoError(t, err, formRefusal)
 	})
 }
 
