@@ -57,6 +57,9 @@ leadership first. The status page is at / on --metrics-listen.`,
 			return err
 		}
 		config.DataDirectory, config.ListenAddress = node.dataDirectory, node.listenAddress
+		// Linux frees the heap of a killed leader before it closes the sockets from which the followers learn of the exit.
+		// That takes 17 times as long in small pages (journal/leader-exit.md).
+		node.heap.HugePageBytes = 2 * max(config.CacheBytes, metadata.DefaultCacheBytes)
 		return node.runNode(command.Context(), func(ctx context.Context, environment nodeEnvironment) error {
 			if config.DeletionGrace < time.Second {
 				environment.logger.Warn("downloads of a deleted or overwritten object will be cut; is the unit of "+

@@ -21,14 +21,13 @@ import (
 	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/base/monitor"
 	"github.com/zalvora/zalstore/internal/base/tcp"
-	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 // heapSettings tunes the roles whose heap is mostly caches of a fixed size, which Go's default of 100 percent would
 // double.
 var heapSettings = map[manifest.Role]goheap.Settings{
-	manifest.RoleCoordinator: {GCPercent: 25, HugePageBytes: 2 * metadata.DefaultCacheBytes},
+	manifest.RoleCoordinator: {GCPercent: 25},
 	manifest.RoleVolume:      {GCPercent: 25},
 	manifest.RoleGateway:     {GCPercent: 50, HugePageBytes: 512 << 20},
 }
@@ -41,6 +40,7 @@ type nodeFlags struct {
 	log             *logFlags
 	listenAddress   string
 	metricsAddress  string
+	heap            goheap.Settings
 	gcHeadroomBytes int64
 	maxCoreCount    uint16
 
@@ -54,6 +54,7 @@ func addNodeFlags(command *cobra.Command, defaultListenAddress string, defaultGC
 		role: manifest.Role(command.Name()), cluster: addClusterFlags(command), log: addLogFlags(command),
 		gcHeadroomBytes: defaultGCHeadroomBytes,
 	}
+	f.heap = heapSettings[f.role]
 	flags := command.Flags()
 	f.flagSet = flags
 	flags.StringVar(&f.listenAddress, "listen", defaultListenAddress, "`host:port` to serve on")
@@ -152,7 +153,7 @@ func (f *nodeFlags) runNode(ctx context.Context, runRole func(context.Context, n
 	}
 	tcp.GrowDescriptorTable()
 	runtime.GOMAXPROCS(int(f.maxCoreCount)) // 0 changes nothing.
-	defer runtime.KeepAlive(goheap.Configure(heapSettings[f.role], f.gcHeadroomBytes))
+	defer runtime.KeepAlive(goheap.Configure(f.heap, f.gcHeadroomBytes))
 
 	logger.Info("node starting", "role", f.role, "version", getVersion(), "pid", os.Getpid(),
 		"listen", f.listenAddress, "metrics_listen", listener.Addr().String(),
