@@ -24,7 +24,7 @@ const (
 	// A put of up to maxUnqueuedPutBytes does not wait behind parts and larger puts.
 	maxUnqueuedPutBytes = 4 << 20
 	// Beyond maxWaitingUtilization of the upload budget, a body of unknown size waits with its first chunk only if its
-	// caller has less than an equal share of the waiters. Beyond maxSharedWaitingUtilization, none waits.
+	// caller has a small share of such waiters. Beyond maxSharedWaitingUtilization, none waits.
 	maxWaitingUtilization       = 0.5
 	maxSharedWaitingUtilization = 0.75
 )
@@ -122,6 +122,7 @@ func (b *putBody) admitTransfer(ctx context.Context, minBytes, totalBytes int64)
 	cell := b.client.cells.FindCell(b.getTarget())
 	b.transfer, err = cell.writer.AdmitTransfer(ctx, chunkio.TransferRequest{
 		Name: strings.Join(b.request.fields, "/"), UploadID: b.destination.UploadId, BodyBytes: totalBytes,
+		HoldsChunk:          b.splitter != nil,
 		WaitsOnlyBelowShare: b.splitter != nil && !b.client.uploadBudget.HasRoom(0, maxWaitingUtilization),
 		MustNotWait:         b.splitter != nil && !b.client.uploadBudget.HasRoom(0, maxSharedWaitingUtilization),
 	})

@@ -17,7 +17,6 @@ import (
 	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/base/disconnect"
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 // newSenderContext returns the context of a request that a gateway has received from caller.
@@ -33,9 +32,6 @@ func TestFormsOfOneAccessKeyDoNotLockOutThoseOfAnother(t *testing.T) {
 
 // The waiting puts hold no memory, but keep the access key with the forms below its share of the waiters.
 func TestFormsOfOneAccessKeyDoNotLockOutThoseOfAnotherBesideWaitingPuts(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "Two busy access keys can lock out the forms of others", Failure: formRefusal,
-	})
 	requireFormIsStoredBesideBacklog(t, 60)
 }
 

@@ -294,11 +294,13 @@ func TestMirrorStopsAtRestoreOfTheSource(t *testing.T) {
 	process := f.startProcess()
 	f.put("key", []byte("first"), nil)
 	f.waitForStatus(process, func(status mirror.Status) bool { return status.CopiedCount > 0 && status.PendingCount == 0 })
-	expected := f.mustDescribe(f.destinationStore)
+	expected := []map[string]string{f.mustDescribe(f.destinationStore)}
 
 	// The key is pending during the restore, and absent after it.
 	f.destination.Gateways[0].Kill()
 	f.put("key", []byte("second"), nil)
+	// The pause can interrupt an attempt that has already read this version.
+	expected = append(expected, f.mustDescribe(f.sourceStore))
 	f.waitForStatus(process, func(status mirror.Status) bool { return status.FailingCount == 1 })
 	process.Pause()
 	moveVolumes(t, f.source, restoreOnEmptyDisks(f.source, backupPath).ClusterID)
@@ -306,7 +308,7 @@ func TestMirrorStopsAtRestoreOfTheSource(t *testing.T) {
 	process.Resume()
 	process.WaitForExit()
 	require.Contains(t, process.ReadLog(), "may have the only copy")
-	require.Equal(t, expected, f.mustDescribe(f.destinationStore))
+	require.Contains(t, expected, f.mustDescribe(f.destinationStore))
 }
 
 func TestMirrorContinuesPastKeyThatFails(t *testing.T) {

@@ -22,7 +22,7 @@ import (
 )
 
 var methodEchoWithoutMAC = rpc.NewMethod[protocol.Header, protocol.Header](
-	210, "EchoWithoutMAC", rpc.Bulk, rpc.AnyToVolume)
+	246, "EchoWithoutMAC", rpc.Bulk, rpc.AnyToVolume)
 
 func newRandomBytes(size int) []byte {
 	data := make([]byte, size)

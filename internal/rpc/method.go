@@ -31,7 +31,8 @@ type messagePointer[T any] interface {
 	Message
 }
 
-// NewMethod returns the method with the given wire ID. It may be called only to initialize a package variable.
+// NewMethod returns the method with the given wire ID. It may be called only to initialize a package variable. IDs from
+// 240 are reserved for tests.
 func NewMethod[RequestValue, ResponseValue any, Request messagePointer[RequestValue],
 	Response messagePointer[ResponseValue]](
 	id uint8, name string, class Class, access Access,

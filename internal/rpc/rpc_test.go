@@ -23,8 +23,8 @@ import (
 )
 
 var (
-	methodEcho    = rpc.NewMethod[protocol.Header, protocol.Header](200, "Echo", rpc.Bulk, rpc.TrustedToCoordinator)
-	methodControl = rpc.NewMethod[protocol.Header, protocol.Empty](201, "Control", rpc.Control, rpc.TrustedToCoordinator)
+	methodEcho    = rpc.NewMethod[protocol.Header, protocol.Header](244, "Echo", rpc.Bulk, rpc.TrustedToCoordinator)
+	methodControl = rpc.NewMethod[protocol.Header, protocol.Empty](245, "Control", rpc.Control, rpc.TrustedToCoordinator)
 )
 
 func TestMain(m *testing.M) {
@@ -99,7 +99,7 @@ func TestWrongSecretIsRefused(t *testing.T) {
 func TestUnknownMethodOfThePreviousReleaseIsUnimplemented(t *testing.T) {
 	runOnFabric(t, func(t *testing.T, _ *rpctest.Fabric, server *rpc.Server, peer rpc.Peer) {
 		methodControl.Handle(server, func(context.Context, *protocol.Header) (*protocol.Empty, error) {
-			return nil, &rpc.Error{Code: rpc.CodeInternal, Message: "this node does not serve method 201"}
+			return nil, &rpc.Error{Code: rpc.CodeInternal, Message: "this node does not serve method 245"}
 		})
 		_, err := methodControl.Call(t.Context(), peer, &protocol.Header{})
 		require.Equal(t, protocol.Code_UNIMPLEMENTED, protocol.GetCode(err))
@@ -109,7 +109,7 @@ func TestUnknownMethodOfThePreviousReleaseIsUnimplemented(t *testing.T) {
 func TestErrorKeepsCodeAndMessage(t *testing.T) {
 	runOnFabric(t, func(t *testing.T, _ *rpctest.Fabric, server *rpc.Server, peer rpc.Peer) {
 		_, err := methodControl.Call(t.Context(), peer, &protocol.Header{})
-		require.ErrorContains(t, err, "does not serve method 201")
+		require.ErrorContains(t, err, "does not serve method 245")
 		require.Equal(t, protocol.Code_UNIMPLEMENTED, protocol.GetCode(err))
 
 		methodControl.Handle(server, func(context.Context, *protocol.Header) (*protocol.Empty, error) {

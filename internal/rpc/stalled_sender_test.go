@@ -17,7 +17,7 @@ func TestServerWaitsForASlowPayloadButNotForAStalledOne(t *testing.T) {
 		connection, err := fabric.NewHost("sender").Dial(t.Context(), "server:1")
 		require.NoError(t, err)
 		defer connection.Close()
-		const preamble, echoRequest = "ZALS\x01\x00\x00\x00", "\x01\xc8"
+		const preamble, echoRequest = "ZALS\x01\x00\x00\x00", "\x01\xf4"
 		header := binary.LittleEndian.AppendUint64([]byte(preamble+echoRequest), 1)
 		header = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(header, 0), rpc.MaxPayloadBytes)
 		_, err = connection.Write(header)

@@ -102,5 +102,6 @@ Without a limit on the link, on a new cluster with 4 cores, in 3 alternating run
 ## Two finds of an independent test
 
 - A form waits with its first chunk in memory, so none could wait once half of the upload buffers were in use. 110 forms of one access key thus made 14 of
-  16 forms of another key fail at once. Between half and three quarters of the buffers, a key with less than an equal share of the waiters may now wait.
+  16 forms of another key fail at once. Between half and three quarters of the buffers, a key with under a sixth of the waiting chunks may now wait.
+  The first fix compared shares of all waiters, and failed the next test: beside 150 plain puts of a third key, the busy key always seemed small.
 - An admitted put of a revoked key was refused only when its chunk left the window, after 15.7 s. A waiting chunk now checks its sender every second.

@@ -32,8 +32,9 @@ type TransferRequest struct {
 	BodyBytes int64
 	// MustNotWait is set if the request holds memory that the admitted ones need.
 	MustNotWait bool
-	// WaitsOnlyBelowShare is MustNotWait for a caller that has an equal share of the waiters, or more (R24).
+	// WaitsOnlyBelowShare is MustNotWait for a caller with a large share of the waiters that hold a chunk (R24).
 	WaitsOnlyBelowShare bool
+	HoldsChunk          bool
 }
 
 // Transfer is a request in an uploadQueue. It has a share of the backlog only while it waits for the link, as opposed

@@ -29,6 +29,8 @@ const (
 	burstDuration = 20 * time.Second
 	// maxWaiterCount is per caller.
 	maxWaiterCount = 2048
+	// A small share is less than 1/chunkShareDivisor, so several busy callers leave memory for another.
+	chunkShareDivisor = 6
 )
 
 var errUploadQueueFull = protocol.Errorf(protocol.Code_OVERLOADED,
@@ -120,11 +122,22 @@ func (q *uploadQueue) tryEnqueue(transfer *Transfer) bool {
 // The remaining methods require q.mutex.
 
 func (q *uploadQueue) canWait(transfer *Transfer) bool {
-	waiterCount := q.callers[transfer.caller].waiterCount
-	if transfer.request.WaitsOnlyBelowShare && waiterCount*len(q.callers) >= len(q.waiters) {
+	if transfer.request.WaitsOnlyBelowShare && !q.hasSmallChunkShare(transfer.caller) {
 		return false
 	}
-	return !transfer.request.MustNotWait && waiterCount < maxWaiterCount
+	return !transfer.request.MustNotWait && q.callers[transfer.caller].waiterCount < maxWaiterCount
+}
+
+func (q *uploadQueue) hasSmallChunkShare(caller *admission.Caller) bool {
+	ownCount, totalCount := 0, 0
+	for _, waiter := range q.waiters {
+		if waiter.request.HoldsChunk {
+			if totalCount++; waiter.caller == caller {
+				ownCount++
+			}
+		}
+	}
+	return ownCount*chunkShareDivisor < totalCount
 }
 
 // getBurstTime returns the position of a new request. It keeps an upload's parts together, so that an overload fails
