@@ -40,7 +40,7 @@ type Writer struct {
 	domains      domainProbes
 	window       *window
 	uploads      uploadQueue
-	keepalives   keepaliveSet
+	keepalives   routing.KeepaliveSet
 	voteReporter voteReporter
 	waiters      retry.WaiterPool
 	retryBudget  retry.Budget
@@ -56,10 +56,9 @@ func NewWriter(rpcClient *rpc.Client, router *routing.Router, keys *keyring.Keyr
 	volumes := &volumeSet{rpcClient: rpcClient, router: router, suspicionDuration: writeSuspicionDuration}
 	writer := &Writer{
 		router: router, keys: keys, volumes: volumes, avoided: newAvoidanceList(volumes), window: newWindow(),
-		keepalives: keepaliveSet{transactionIDs: map[protocol.TransactionID]struct{}{}},
 	}
 	writer.domains = domainProbes{volumes: volumes, avoided: writer.avoided, byDomainHash: map[uint32]*domainProbe{}}
-	writer.stopKeepalives = writer.keepalives.start(router)
+	writer.stopKeepalives = writer.keepalives.Start(router)
 	return writer
 }
 
@@ -215,8 +214,8 @@ func (w *chunkWrite) followsAdmittedChunk() bool {
 }
 
 func (w *chunkWrite) runTransaction(ctx context.Context, placement *protocol.BeginResponse) (*protocol.Outcome, error) {
-	w.writer.keepalives.add(placement.TransactionId)
-	defer w.writer.keepalives.remove(placement.TransactionId)
+	w.writer.keepalives.Add(placement.TransactionId)
+	defer w.writer.keepalives.Remove(placement.TransactionId)
 	var votes []*protocol.Vote
 	err := w.checkSender(ctx)
 	if err == nil {
