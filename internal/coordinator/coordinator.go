@@ -135,6 +135,7 @@ func runComponents(ctx context.Context, config Config) (err error) {
 	c.registerStateCheck()
 	c.registerMemberMethods()
 	c.registerLeaderMethods()
+	c.registerMoveMethods()
 	return c.serve(ctx, listener)
 }
 

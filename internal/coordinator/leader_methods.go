@@ -111,8 +111,7 @@ func handleAdminWithoutLease[Request, Response rpc.Message](
 }
 
 func (l *leadership) serveBegin(request *protocol.BeginRequest, reply rpc.Reply[*protocol.BeginResponse]) {
-	owner := request.Write.GetOwner()
-	if err := cmp.Or(l.store.CheckWritable(owner.GetBucket(), owner.GetKey()), l.checkDataKey(request)); err != nil {
+	if err := cmp.Or(l.checkSlot(request.Write), l.checkDataKey(request)); err != nil {
 		reply.Fail(err)
 		return
 	}

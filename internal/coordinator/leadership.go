@@ -10,6 +10,7 @@ import (
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/admin"
 	"github.com/zalvora/zalstore/internal/coordinator/expiry"
+	"github.com/zalvora/zalstore/internal/coordinator/handover"
 	"github.com/zalvora/zalstore/internal/coordinator/lease"
 	"github.com/zalvora/zalstore/internal/coordinator/links"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
@@ -51,6 +52,7 @@ type leadership struct {
 	admin            *admin.Service
 	peers            *peercells.Peers
 	settings         *settings.Service
+	moves            *handover.Manager
 	mutationDuration prometheus.Observer
 	cancel           context.CancelFunc
 
@@ -75,7 +77,7 @@ func (c *coordinator) changeLeadership(term uint64, isLeader bool) {
 		leader.markIssuer.LogTermID, leader.markIssuer.LimitSilentVolumes, leader.markIssuer.EnrollFencedVolumes,
 		leader.markIssuer.ProbeFailingVolumes,
 		leader.links.Run, leader.runExpiry, leader.runLifecycleRules, leader.watchFullVoters, leader.runByteCounts,
-		leader.peers.Run, leader.settings.Run,
+		leader.peers.Run, leader.moves.Run, leader.settings.Run,
 	} {
 		c.goroutines.Go(func() { runTask(ctx) })
 	}
@@ -178,6 +180,7 @@ func (c *coordinator) newLeadership(ctx context.Context, term uint64, cancel con
 		Logger:         c.config.Logger,
 	})
 	leader.settings = leader.newSettingsService(ctx, logger)
+	leader.moves = c.newMoveManager(leader, logger)
 	leader.admin = &admin.Service{
 		Node: c.node, StateChecker: c.stateChecker, Store: c.store, Liveness: c.liveness, Proposer: leader.proposer,
 		Repair: leader.repair, Client: c.client, Transactions: leader.transactions,

@@ -18,6 +18,9 @@ func getMutation(request rpc.Message) *protocol.Mutation {
 
 // checkCallerRole refuses the administrative requests among those of the methods that clients may call.
 func checkCallerRole(ctx context.Context, request rpc.Message) error {
+	if begin, isBegin := request.(*protocol.BeginRequest); isBegin && begin.Write.GetImport() != nil {
+		return rpc.TrustedToCoordinator.CheckCaller(ctx)
+	}
 	switch getMutation(request).GetOperation().(type) {
 	case *protocol.Mutation_CreateAccessKey, *protocol.Mutation_RevokeAccessKey:
 		return rpc.TrustedToCoordinator.CheckCaller(ctx)

@@ -107,9 +107,9 @@ func (d *database) commitBatch(executed executedBatch) error {
 	for row := range executed.change.VisitCachedRows {
 		d.rowCache.store(row.Key, row.Value, appliedIndex)
 	}
-	if slots != previousSlots {
+	d.summary.update(executed.change)
+	if slots != previousSlots { // Whoever sees the new table also sees an applied index that covers it.
 		d.publishSlotTables(slots, slots)
 	}
-	d.summary.update(executed.change)
 	return d.throttleWrites(byteCount, appliedIndex)
 }

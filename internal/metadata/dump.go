@@ -95,6 +95,8 @@ func (r *reader) describeRow(key, value []byte) dumpedRow {
 		return dumpedRow{"slots", nil, decode(&protocol.SlotTable{})}
 	case schema.TableRevokedKey:
 		return dumpedRow{"revoked_key", dumpedFields{"id": string(key[1:])}, nil}
+	case schema.TableJournal:
+		return dumpedRow{"journal", dumpedFields{"position": schema.ParseLastUint64(key)}, decode(&protocol.MoveItem{})}
 	case schema.TableChunk:
 		chunk, _ := schema.DecodeChunk(r, key, value)
 		return dumpedRow{"chunk", describeOwner(key), describeChunkRow(&chunk)}

@@ -48,7 +48,7 @@ func (s *Store) CheckWritable(bucket, key string) error {
 }
 
 // checkReadableSince returns an error unless the slot of a key has been readable, at one epoch, since initial was
-// loaded. Only then are the rows that were read in between the owner's (R29).
+// loaded. Only then are the rows that were read in between the owner's (R30).
 func (s *Store) checkReadableSince(initial *slotView, bucket, key string) error {
 	final := s.current.Load().slots.Load()
 	if initial == nil && final == nil {

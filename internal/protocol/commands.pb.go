@@ -101,6 +101,8 @@ type Command struct {
 	//	*Command_ExpireByRule
 	//	*Command_SetLifecycleProgress
 	//	*Command_SuspendLifecycles
+	//	*Command_Move
+	//	*Command_Import
 	//	*Command_UpdateCellRecord
 	//	*Command_DeliverSetting
 	//	*Command_ConfirmSettings
@@ -397,6 +399,24 @@ func (x *Command) GetSuspendLifecycles() *SuspendLifecycles {
 	return nil
 }
 
+func (x *Command) GetMove() *MoveCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_Move); ok {
+			return x.Move
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetImport() *ImportCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_Import); ok {
+			return x.Import
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetUpdateCellRecord() *UpdateCellRecord {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_UpdateCellRecord); ok {
@@ -608,6 +628,14 @@ type Command_SuspendLifecycles struct {
 	SuspendLifecycles *SuspendLifecycles `protobuf:"bytes,92,opt,name=suspend_lifecycles,json=suspendLifecycles,proto3,oneof"`
 }
 
+type Command_Move struct {
+	Move *MoveCommand `protobuf:"bytes,100,opt,name=move,proto3,oneof"`
+}
+
+type Command_Import struct {
+	Import *ImportCommand `protobuf:"bytes,101,opt,name=import,proto3,oneof"`
+}
+
 type Command_UpdateCellRecord struct {
 	UpdateCellRecord *UpdateCellRecord `protobuf:"bytes,140,opt,name=update_cell_record,json=updateCellRecord,proto3,oneof"`
 }
@@ -706,6 +734,10 @@ func (*Command_SetLifecycleProgress) isCommand_Operation() {}
 
 func (*Command_SuspendLifecycles) isCommand_Operation() {}
 
+func (*Command_Move) isCommand_Operation() {}
+
+func (*Command_Import) isCommand_Operation() {}
+
 func (*Command_UpdateCellRecord) isCommand_Operation() {}
 
 func (*Command_DeliverSetting) isCommand_Operation() {}
@@ -745,8 +777,10 @@ type ChunkWrite struct {
 	Encryption []byte `protobuf:"bytes,15,opt,name=encryption,proto3" json:"encryption,omitempty"`
 	// As in Mutation.
 	SourceVersionId string `protobuf:"bytes,16,opt,name=source_version_id,json=sourceVersionId,proto3" json:"source_version_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Makes the transaction an import (R31), which has only an owner, a size, a checksum and an encryption header.
+	Import        *ImportedChunk `protobuf:"bytes,100,opt,name=import,proto3" json:"import,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChunkWrite) Reset() {
@@ -847,6 +881,13 @@ func (x *ChunkWrite) GetSourceVersionId() string {
 		return x.SourceVersionId
 	}
 	return ""
+}
+
+func (x *ChunkWrite) GetImport() *ImportedChunk {
+	if x != nil {
+		return x.Import
+	}
+	return nil
 }
 
 // Prepare makes a transaction in doubt and fixes its placement (R1). Whatever can reject the client's request is
@@ -2146,7 +2187,7 @@ var File_internal_protocol_commands_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/cells.proto\x1a\"internal/protocol/encryption.proto\x1a!internal/protocol/lifecycle.proto\x1a!internal/protocol/mutations.proto\x1a\x1finternal/protocol/stripes.proto\x1a\x1dinternal/protocol/types.proto\"\xa6\x14\n" +
+	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/cells.proto\x1a\"internal/protocol/encryption.proto\x1a!internal/protocol/lifecycle.proto\x1a\x1dinternal/protocol/moves.proto\x1a!internal/protocol/mutations.proto\x1a\x1finternal/protocol/stripes.proto\x1a\x1dinternal/protocol/types.proto\"\x8c\x15\n" +
 	"\aCommand\x120\n" +
 	"\aprepare\x18\x01 \x01(\v2\x14.zalstore.v1.PrepareH\x00R\aprepare\x12-\n" +
 	"\x06commit\x18\x02 \x01(\v2\x13.zalstore.v1.CommitH\x00R\x06commit\x12*\n" +
@@ -2178,7 +2219,9 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x12advance_byte_count\x18P \x01(\v2\x1d.zalstore.v1.AdvanceByteCountH\x00R\x10advanceByteCount\x12A\n" +
 	"\x0eexpire_by_rule\x18Z \x01(\v2\x19.zalstore.v1.ExpireByRuleH\x00R\fexpireByRule\x12Y\n" +
 	"\x16set_lifecycle_progress\x18[ \x01(\v2!.zalstore.v1.SetLifecycleProgressH\x00R\x14setLifecycleProgress\x12O\n" +
-	"\x12suspend_lifecycles\x18\\ \x01(\v2\x1e.zalstore.v1.SuspendLifecyclesH\x00R\x11suspendLifecycles\x12N\n" +
+	"\x12suspend_lifecycles\x18\\ \x01(\v2\x1e.zalstore.v1.SuspendLifecyclesH\x00R\x11suspendLifecycles\x12.\n" +
+	"\x04move\x18d \x01(\v2\x18.zalstore.v1.MoveCommandH\x00R\x04move\x124\n" +
+	"\x06import\x18e \x01(\v2\x1a.zalstore.v1.ImportCommandH\x00R\x06import\x12N\n" +
 	"\x12update_cell_record\x18\x8c\x01 \x01(\v2\x1d.zalstore.v1.UpdateCellRecordH\x00R\x10updateCellRecord\x12G\n" +
 	"\x0fdeliver_setting\x18\x8d\x01 \x01(\v2\x1b.zalstore.v1.DeliverSettingH\x00R\x0edeliverSetting\x12J\n" +
 	"\x10confirm_settings\x18\x8e\x01 \x01(\v2\x1c.zalstore.v1.ConfirmSettingsH\x00R\x0fconfirmSettings\x12K\n" +
@@ -2192,7 +2235,7 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x10replace_settings\x18\x94\x01 \x01(\v2\x1c.zalstore.v1.ReplaceSettingsH\x00R\x0freplaceSettings\x12>\n" +
 	"\fpurge_bucket\x18\x95\x01 \x01(\v2\x18.zalstore.v1.PurgeBucketH\x00R\vpurgeBucket\x12>\n" +
 	"\fresume_slots\x18\x96\x01 \x01(\v2\x18.zalstore.v1.ResumeSlotsH\x00R\vresumeSlotsB\v\n" +
-	"\toperation\"\xa2\x03\n" +
+	"\toperation\"\xd6\x03\n" +
 	"\n" +
 	"ChunkWrite\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.zalstore.v1.RequestR\arequest\x12(\n" +
@@ -2206,7 +2249,8 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\n" +
 	"encryption\x18\x0f \x01(\fR\n" +
 	"encryption\x12*\n" +
-	"\x11source_version_id\x18\x10 \x01(\tR\x0fsourceVersionId\"\xe9\x01\n" +
+	"\x11source_version_id\x18\x10 \x01(\tR\x0fsourceVersionId\x122\n" +
+	"\x06import\x18d \x01(\v2\x1a.zalstore.v1.ImportedChunkR\x06import\"\xe9\x01\n" +
 	"\aPrepare\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12-\n" +
 	"\x05write\x18\x02 \x01(\v2\x17.zalstore.v1.ChunkWriteR\x05write\x12\x1d\n" +
@@ -2358,30 +2402,33 @@ var file_internal_protocol_commands_proto_goTypes = []any{
 	(*ExpireByRule)(nil),         // 29: zalstore.v1.ExpireByRule
 	(*SetLifecycleProgress)(nil), // 30: zalstore.v1.SetLifecycleProgress
 	(*SuspendLifecycles)(nil),    // 31: zalstore.v1.SuspendLifecycles
-	(*UpdateCellRecord)(nil),     // 32: zalstore.v1.UpdateCellRecord
-	(*DeliverSetting)(nil),       // 33: zalstore.v1.DeliverSetting
-	(*ConfirmSettings)(nil),      // 34: zalstore.v1.ConfirmSettings
-	(*SetClosedBucket)(nil),      // 35: zalstore.v1.SetClosedBucket
-	(*AddRevocations)(nil),       // 36: zalstore.v1.AddRevocations
-	(*JoinCells)(nil),            // 37: zalstore.v1.JoinCells
-	(*SuspendCell)(nil),          // 38: zalstore.v1.SuspendCell
-	(*FenceMoves)(nil),           // 39: zalstore.v1.FenceMoves
-	(*ReplaceSettings)(nil),      // 40: zalstore.v1.ReplaceSettings
-	(*PurgeBucket)(nil),          // 41: zalstore.v1.PurgeBucket
-	(*ResumeSlots)(nil),          // 42: zalstore.v1.ResumeSlots
-	(*Request)(nil),              // 43: zalstore.v1.Request
-	(*Owner)(nil),                // 44: zalstore.v1.Owner
-	(*Header)(nil),               // 45: zalstore.v1.Header
-	(*Condition)(nil),            // 46: zalstore.v1.Condition
-	(*Digests)(nil),              // 47: zalstore.v1.Digests
-	(*Replica)(nil),              // 48: zalstore.v1.Replica
-	(*Conversion)(nil),           // 49: zalstore.v1.Conversion
-	(*Vote)(nil),                 // 50: zalstore.v1.Vote
-	(*StripeVerification)(nil),   // 51: zalstore.v1.StripeVerification
-	(*DirectoryLocation)(nil),    // 52: zalstore.v1.DirectoryLocation
-	(VolumeState)(0),             // 53: zalstore.v1.VolumeState
-	(*OwnedReplica)(nil),         // 54: zalstore.v1.OwnedReplica
-	(*Mark)(nil),                 // 55: zalstore.v1.Mark
+	(*MoveCommand)(nil),          // 32: zalstore.v1.MoveCommand
+	(*ImportCommand)(nil),        // 33: zalstore.v1.ImportCommand
+	(*UpdateCellRecord)(nil),     // 34: zalstore.v1.UpdateCellRecord
+	(*DeliverSetting)(nil),       // 35: zalstore.v1.DeliverSetting
+	(*ConfirmSettings)(nil),      // 36: zalstore.v1.ConfirmSettings
+	(*SetClosedBucket)(nil),      // 37: zalstore.v1.SetClosedBucket
+	(*AddRevocations)(nil),       // 38: zalstore.v1.AddRevocations
+	(*JoinCells)(nil),            // 39: zalstore.v1.JoinCells
+	(*SuspendCell)(nil),          // 40: zalstore.v1.SuspendCell
+	(*FenceMoves)(nil),           // 41: zalstore.v1.FenceMoves
+	(*ReplaceSettings)(nil),      // 42: zalstore.v1.ReplaceSettings
+	(*PurgeBucket)(nil),          // 43: zalstore.v1.PurgeBucket
+	(*ResumeSlots)(nil),          // 44: zalstore.v1.ResumeSlots
+	(*Request)(nil),              // 45: zalstore.v1.Request
+	(*Owner)(nil),                // 46: zalstore.v1.Owner
+	(*Header)(nil),               // 47: zalstore.v1.Header
+	(*Condition)(nil),            // 48: zalstore.v1.Condition
+	(*Digests)(nil),              // 49: zalstore.v1.Digests
+	(*ImportedChunk)(nil),        // 50: zalstore.v1.ImportedChunk
+	(*Replica)(nil),              // 51: zalstore.v1.Replica
+	(*Conversion)(nil),           // 52: zalstore.v1.Conversion
+	(*Vote)(nil),                 // 53: zalstore.v1.Vote
+	(*StripeVerification)(nil),   // 54: zalstore.v1.StripeVerification
+	(*DirectoryLocation)(nil),    // 55: zalstore.v1.DirectoryLocation
+	(VolumeState)(0),             // 56: zalstore.v1.VolumeState
+	(*OwnedReplica)(nil),         // 57: zalstore.v1.OwnedReplica
+	(*Mark)(nil),                 // 58: zalstore.v1.Mark
 }
 var file_internal_protocol_commands_proto_depIdxs = []int32{
 	3,  // 0: zalstore.v1.Command.prepare:type_name -> zalstore.v1.Prepare
@@ -2411,42 +2458,45 @@ var file_internal_protocol_commands_proto_depIdxs = []int32{
 	29, // 24: zalstore.v1.Command.expire_by_rule:type_name -> zalstore.v1.ExpireByRule
 	30, // 25: zalstore.v1.Command.set_lifecycle_progress:type_name -> zalstore.v1.SetLifecycleProgress
 	31, // 26: zalstore.v1.Command.suspend_lifecycles:type_name -> zalstore.v1.SuspendLifecycles
-	32, // 27: zalstore.v1.Command.update_cell_record:type_name -> zalstore.v1.UpdateCellRecord
-	33, // 28: zalstore.v1.Command.deliver_setting:type_name -> zalstore.v1.DeliverSetting
-	34, // 29: zalstore.v1.Command.confirm_settings:type_name -> zalstore.v1.ConfirmSettings
-	35, // 30: zalstore.v1.Command.set_closed_bucket:type_name -> zalstore.v1.SetClosedBucket
-	36, // 31: zalstore.v1.Command.add_revocations:type_name -> zalstore.v1.AddRevocations
-	37, // 32: zalstore.v1.Command.join_cells:type_name -> zalstore.v1.JoinCells
-	38, // 33: zalstore.v1.Command.suspend_cell:type_name -> zalstore.v1.SuspendCell
-	39, // 34: zalstore.v1.Command.fence_moves:type_name -> zalstore.v1.FenceMoves
-	40, // 35: zalstore.v1.Command.replace_settings:type_name -> zalstore.v1.ReplaceSettings
-	41, // 36: zalstore.v1.Command.purge_bucket:type_name -> zalstore.v1.PurgeBucket
-	42, // 37: zalstore.v1.Command.resume_slots:type_name -> zalstore.v1.ResumeSlots
-	43, // 38: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
-	44, // 39: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
-	45, // 40: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
-	46, // 41: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
-	47, // 42: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
-	2,  // 43: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
-	48, // 44: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
-	49, // 45: zalstore.v1.Prepare.conversion:type_name -> zalstore.v1.Conversion
-	50, // 46: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
-	43, // 47: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
-	51, // 48: zalstore.v1.Commit.verification:type_name -> zalstore.v1.StripeVerification
-	52, // 49: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
-	53, // 50: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
-	54, // 51: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
-	55, // 52: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
-	55, // 53: zalstore.v1.RecordBackup.mark:type_name -> zalstore.v1.Mark
-	0,  // 54: zalstore.v1.ScanProgress.scan:type_name -> zalstore.v1.Scan
-	20, // 55: zalstore.v1.ScanProgress.cursor:type_name -> zalstore.v1.ScanPosition
-	21, // 56: zalstore.v1.ScanProgress.jobs:type_name -> zalstore.v1.ScanJobProgress
-	20, // 57: zalstore.v1.ScanJobProgress.end:type_name -> zalstore.v1.ScanPosition
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	32, // 27: zalstore.v1.Command.move:type_name -> zalstore.v1.MoveCommand
+	33, // 28: zalstore.v1.Command.import:type_name -> zalstore.v1.ImportCommand
+	34, // 29: zalstore.v1.Command.update_cell_record:type_name -> zalstore.v1.UpdateCellRecord
+	35, // 30: zalstore.v1.Command.deliver_setting:type_name -> zalstore.v1.DeliverSetting
+	36, // 31: zalstore.v1.Command.confirm_settings:type_name -> zalstore.v1.ConfirmSettings
+	37, // 32: zalstore.v1.Command.set_closed_bucket:type_name -> zalstore.v1.SetClosedBucket
+	38, // 33: zalstore.v1.Command.add_revocations:type_name -> zalstore.v1.AddRevocations
+	39, // 34: zalstore.v1.Command.join_cells:type_name -> zalstore.v1.JoinCells
+	40, // 35: zalstore.v1.Command.suspend_cell:type_name -> zalstore.v1.SuspendCell
+	41, // 36: zalstore.v1.Command.fence_moves:type_name -> zalstore.v1.FenceMoves
+	42, // 37: zalstore.v1.Command.replace_settings:type_name -> zalstore.v1.ReplaceSettings
+	43, // 38: zalstore.v1.Command.purge_bucket:type_name -> zalstore.v1.PurgeBucket
+	44, // 39: zalstore.v1.Command.resume_slots:type_name -> zalstore.v1.ResumeSlots
+	45, // 40: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
+	46, // 41: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
+	47, // 42: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
+	48, // 43: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
+	49, // 44: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
+	50, // 45: zalstore.v1.ChunkWrite.import:type_name -> zalstore.v1.ImportedChunk
+	2,  // 46: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
+	51, // 47: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
+	52, // 48: zalstore.v1.Prepare.conversion:type_name -> zalstore.v1.Conversion
+	53, // 49: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
+	45, // 50: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
+	54, // 51: zalstore.v1.Commit.verification:type_name -> zalstore.v1.StripeVerification
+	55, // 52: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
+	56, // 53: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
+	57, // 54: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
+	58, // 55: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
+	58, // 56: zalstore.v1.RecordBackup.mark:type_name -> zalstore.v1.Mark
+	0,  // 57: zalstore.v1.ScanProgress.scan:type_name -> zalstore.v1.Scan
+	20, // 58: zalstore.v1.ScanProgress.cursor:type_name -> zalstore.v1.ScanPosition
+	21, // 59: zalstore.v1.ScanProgress.jobs:type_name -> zalstore.v1.ScanJobProgress
+	20, // 60: zalstore.v1.ScanJobProgress.end:type_name -> zalstore.v1.ScanPosition
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_commands_proto_init() }
@@ -2457,6 +2507,7 @@ func file_internal_protocol_commands_proto_init() {
 	file_internal_protocol_cells_proto_init()
 	file_internal_protocol_encryption_proto_init()
 	file_internal_protocol_lifecycle_proto_init()
+	file_internal_protocol_moves_proto_init()
 	file_internal_protocol_mutations_proto_init()
 	file_internal_protocol_stripes_proto_init()
 	file_internal_protocol_types_proto_init()
@@ -2488,6 +2539,8 @@ func file_internal_protocol_commands_proto_init() {
 		(*Command_ExpireByRule)(nil),
 		(*Command_SetLifecycleProgress)(nil),
 		(*Command_SuspendLifecycles)(nil),
+		(*Command_Move)(nil),
+		(*Command_Import)(nil),
 		(*Command_UpdateCellRecord)(nil),
 		(*Command_DeliverSetting)(nil),
 		(*Command_ConfirmSettings)(nil),

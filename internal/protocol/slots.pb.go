@@ -149,7 +149,9 @@ type SlotRange struct {
 	// The random ID of that move, or 0.
 	MoveId uint64 `protobuf:"fixed64,7,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	// The index of the log entry in which the cell last became the owner.
-	OwnedIndex    uint64 `protobuf:"varint,8,opt,name=owned_index,json=ownedIndex,proto3" json:"owned_index,omitempty"`
+	OwnedIndex uint64 `protobuf:"varint,8,opt,name=owned_index,json=ownedIndex,proto3" json:"owned_index,omitempty"`
+	// SlotOffer.unix_ms of the move that brought the slots. No new version gets an earlier date.
+	OfferedUnixMs int64 `protobuf:"varint,9,opt,name=offered_unix_ms,json=offeredUnixMs,proto3" json:"offered_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,13 +242,20 @@ func (x *SlotRange) GetOwnedIndex() uint64 {
 	return 0
 }
 
+func (x *SlotRange) GetOfferedUnixMs() int64 {
+	if x != nil {
+		return x.OfferedUnixMs
+	}
+	return 0
+}
+
 var File_internal_protocol_slots_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_slots_proto_rawDesc = "" +
 	"\n" +
 	"\x1dinternal/protocol/slots.proto\x12\vzalstore.v1\";\n" +
 	"\tSlotTable\x12.\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x16.zalstore.v1.SlotRangeR\x06ranges\"\xeb\x01\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x16.zalstore.v1.SlotRangeR\x06ranges\"\x93\x02\n" +
 	"\tSlotRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\x12,\n" +
@@ -256,7 +265,8 @@ const file_internal_protocol_slots_proto_rawDesc = "" +
 	"\bhas_peer\x18\x06 \x01(\bR\ahasPeer\x12\x17\n" +
 	"\amove_id\x18\a \x01(\x06R\x06moveId\x12\x1f\n" +
 	"\vowned_index\x18\b \x01(\x04R\n" +
-	"ownedIndex*\x9e\x01\n" +
+	"ownedIndex\x12&\n" +
+	"\x0foffered_unix_ms\x18\t \x01(\x03R\rofferedUnixMs*\x9e\x01\n" +
 	"\tSlotPhase\x12\x0e\n" +
 	"\n" +
 	"SLOT_OWNED\x10\x00\x12\x12\n" +

@@ -56,6 +56,7 @@ func (m *SlotRange) CloneVT() *SlotRange {
 	r.HasPeer = m.HasPeer
 	r.MoveId = m.MoveId
 	r.OwnedIndex = m.OwnedIndex
+	r.OfferedUnixMs = m.OfferedUnixMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -128,6 +129,9 @@ func (this *SlotRange) EqualVT(that *SlotRange) bool {
 		return false
 	}
 	if this.OwnedIndex != that.OwnedIndex {
+		return false
+	}
+	if this.OfferedUnixMs != that.OfferedUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -214,6 +218,11 @@ func (m *SlotRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OfferedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfferedUnixMs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.OwnedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnedIndex))
@@ -309,6 +318,9 @@ func (m *SlotRange) SizeVT() (n int) {
 	}
 	if m.OwnedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OwnedIndex))
+	}
+	if m.OfferedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OfferedUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -568,6 +580,25 @@ func (m *SlotRange) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OwnedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfferedUnixMs", wireType)
+			}
+			m.OfferedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OfferedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -11,6 +11,8 @@ const (
 	KindRepairCopy
 	// KindConversion replaces all replicas of an existing chunk by a stripe (R29).
 	KindConversion
+	// KindImport stores a chunk of another cell for a move (R31). The copying command decides it, as a client does.
+	KindImport
 )
 
 // GetKind returns the kind of the transaction.
@@ -20,13 +22,15 @@ func (p *Prepare) GetKind() TransactionKind {
 		return KindConversion
 	case p.Replaces != nil:
 		return KindRepairCopy
+	case p.Write.GetImport() != nil:
+		return KindImport
 	default:
 		return KindClientWrite
 	}
 }
 
-// IsClientWrite reports whether the transaction belongs to a client's request. No other kind takes a key lock, stores
-// a date or an outcome, or accepts a client's decision.
+// IsClientWrite reports whether the transaction belongs to a client's request. No other kind takes a key lock, or
+// stores a date or an outcome.
 func (p *Prepare) IsClientWrite() bool {
 	return p.GetKind() == KindClientWrite
 }

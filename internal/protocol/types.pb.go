@@ -92,6 +92,8 @@ const (
 	Code_WRONG_CELL Code = 100
 	// The key's slot is being handed over. Retry in the same cell. The call had no effect.
 	Code_SLOT_MOVING Code = 101
+	// The destination of a move has followed the whole journal, and still differs from the source.
+	Code_DIGEST_MISMATCH Code = 102
 )
 
 // Enum value maps for Code.
@@ -142,6 +144,7 @@ var (
 		65:  "RAISE_REQUIRED",
 		100: "WRONG_CELL",
 		101: "SLOT_MOVING",
+		102: "DIGEST_MISMATCH",
 	}
 	Code_value = map[string]int32{
 		"OK":                       0,
@@ -189,6 +192,7 @@ var (
 		"RAISE_REQUIRED":           65,
 		"WRONG_CELL":               100,
 		"SLOT_MOVING":              101,
+		"DIGEST_MISMATCH":          102,
 	}
 )
 
@@ -2841,7 +2845,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"free_bytes\x18\x02 \x01(\x04R\tfreeBytes\x12\x1f\n" +
 	"\vinode_count\x18\x03 \x01(\x04R\n" +
 	"inodeCount\x12(\n" +
-	"\x10free_inode_count\x18\x04 \x01(\x04R\x0efreeInodeCount*\x8a\a\n" +
+	"\x10free_inode_count\x18\x04 \x01(\x04R\x0efreeInodeCount*\x9f\a\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bINTERNAL\x10\x01\x12\x14\n" +
@@ -2892,7 +2896,8 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x0eRAISE_REQUIRED\x10A\x12\x0e\n" +
 	"\n" +
 	"WRONG_CELL\x10d\x12\x0f\n" +
-	"\vSLOT_MOVING\x10e\"\x04\b?\x10?*T\n" +
+	"\vSLOT_MOVING\x10e\x12\x13\n" +
+	"\x0fDIGEST_MISMATCH\x10f\"\x04\b?\x10?*T\n" +
 	"\n" +
 	"Versioning\x12\x14\n" +
 	"\x10VERSIONING_UNSET\x10\x00\x12\x16\n" +

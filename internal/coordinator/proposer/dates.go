@@ -29,6 +29,6 @@ func storesDate(command *protocol.Command, logTime int64) bool {
 		_, writesObject := state.GetWrittenName(operation.Mutation)
 		return writesObject || operation.Mutation.GetCreateUpload() != nil
 	default:
-		return command.GetExpireByRule() != nil
+		return command.GetExpireByRule() != nil || command.GetMove().GetSeal()
 	}
 }

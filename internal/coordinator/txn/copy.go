@@ -34,7 +34,7 @@ var errCopyOfLeader = protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 
 // isDecidedByLeader is false for nil.
 func (t *transaction) isDecidedByLeader() bool {
-	return t != nil && !t.prepare.IsClientWrite()
+	return t != nil && !t.prepare.IsClientWrite() && t.prepare.GetKind() != protocol.KindImport
 }
 
 // RunCopies runs one transaction per copy to its end, and returns their errors by index. It blocks. After an error the

@@ -124,8 +124,10 @@ type State struct {
 	SuspendedLifecycleCount uint64 `protobuf:"varint,91,opt,name=suspended_lifecycle_count,json=suspendedLifecycleCount,proto3" json:"suspended_lifecycle_count,omitempty"`
 	// The earliest date of an entry since the raise, or 0.
 	EarliestUnixMs int64 `protobuf:"varint,92,opt,name=earliest_unix_ms,json=earliestUnixMs,proto3" json:"earliest_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent unless the cell takes part in a move.
+	Move          *protocol.Move `protobuf:"bytes,100,opt,name=move,proto3" json:"move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -366,6 +368,13 @@ func (x *State) GetEarliestUnixMs() int64 {
 		return x.EarliestUnixMs
 	}
 	return 0
+}
+
+func (x *State) GetMove() *protocol.Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
 }
 
 // Term is a term that had an ID and has ended.
@@ -1199,7 +1208,8 @@ var File_internal_metadata_metadatapb_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\n" +
-	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xf9\t\n" +
+	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a internal/protocol/commands.proto\x1a\x1dinternal/protocol/moves.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xa0\n" +
+	"\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -1232,7 +1242,8 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x11last_plaintext_id\x18@ \x01(\x04R\x0flastPlaintextId\x12-\n" +
 	"\x12lifecycle_revision\x18Z \x01(\x04R\x11lifecycleRevision\x12:\n" +
 	"\x19suspended_lifecycle_count\x18[ \x01(\x04R\x17suspendedLifecycleCount\x12(\n" +
-	"\x10earliest_unix_ms\x18\\ \x01(\x03R\x0eearliestUnixMs\"5\n" +
+	"\x10earliest_unix_ms\x18\\ \x01(\x03R\x0eearliestUnixMs\x12%\n" +
+	"\x04move\x18d \x01(\v2\x11.zalstore.v1.MoveR\x04move\"5\n" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1341,11 +1352,12 @@ var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
 	(*protocol.SharedChunks)(nil),   // 14: zalstore.v1.SharedChunks
 	(*protocol.StripeCounts)(nil),   // 15: zalstore.v1.StripeCounts
 	(*protocol.ScanProgress)(nil),   // 16: zalstore.v1.ScanProgress
-	(*protocol.Prepare)(nil),        // 17: zalstore.v1.Prepare
-	(*protocol.Bucket)(nil),         // 18: zalstore.v1.Bucket
-	(*protocol.Upload)(nil),         // 19: zalstore.v1.Upload
-	(*protocol.Outcome)(nil),        // 20: zalstore.v1.Outcome
-	(*protocol.Part)(nil),           // 21: zalstore.v1.Part
+	(*protocol.Move)(nil),           // 17: zalstore.v1.Move
+	(*protocol.Prepare)(nil),        // 18: zalstore.v1.Prepare
+	(*protocol.Bucket)(nil),         // 19: zalstore.v1.Bucket
+	(*protocol.Upload)(nil),         // 20: zalstore.v1.Upload
+	(*protocol.Outcome)(nil),        // 21: zalstore.v1.Outcome
+	(*protocol.Part)(nil),           // 22: zalstore.v1.Part
 }
 var file_internal_metadata_metadatapb_records_proto_depIdxs = []int32{
 	4,  // 0: zalstore.metadata.v1.State.open_generation:type_name -> zalstore.metadata.v1.Generation
@@ -1353,20 +1365,21 @@ var file_internal_metadata_metadatapb_records_proto_depIdxs = []int32{
 	14, // 2: zalstore.metadata.v1.State.shared_chunks:type_name -> zalstore.v1.SharedChunks
 	15, // 3: zalstore.metadata.v1.State.stripes:type_name -> zalstore.v1.StripeCounts
 	16, // 4: zalstore.metadata.v1.State.scans:type_name -> zalstore.v1.ScanProgress
-	17, // 5: zalstore.metadata.v1.Delta.prepared:type_name -> zalstore.v1.Prepare
-	18, // 6: zalstore.metadata.v1.Bucket.description:type_name -> zalstore.v1.Bucket
-	19, // 7: zalstore.metadata.v1.Upload.description:type_name -> zalstore.v1.Upload
-	0,  // 8: zalstore.metadata.v1.Upload.phase:type_name -> zalstore.metadata.v1.UploadPhase
-	20, // 9: zalstore.metadata.v1.Upload.completion:type_name -> zalstore.v1.Outcome
-	21, // 10: zalstore.metadata.v1.Part.description:type_name -> zalstore.v1.Part
-	10, // 11: zalstore.metadata.v1.Task.expiry_check:type_name -> zalstore.metadata.v1.ExpiryCheck
-	11, // 12: zalstore.metadata.v1.Task.sweep:type_name -> zalstore.metadata.v1.Sweep
-	9,  // 13: zalstore.metadata.v1.Task.feed_trim:type_name -> zalstore.metadata.v1.FeedTrim
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	17, // 5: zalstore.metadata.v1.State.move:type_name -> zalstore.v1.Move
+	18, // 6: zalstore.metadata.v1.Delta.prepared:type_name -> zalstore.v1.Prepare
+	19, // 7: zalstore.metadata.v1.Bucket.description:type_name -> zalstore.v1.Bucket
+	20, // 8: zalstore.metadata.v1.Upload.description:type_name -> zalstore.v1.Upload
+	0,  // 9: zalstore.metadata.v1.Upload.phase:type_name -> zalstore.metadata.v1.UploadPhase
+	21, // 10: zalstore.metadata.v1.Upload.completion:type_name -> zalstore.v1.Outcome
+	22, // 11: zalstore.metadata.v1.Part.description:type_name -> zalstore.v1.Part
+	10, // 12: zalstore.metadata.v1.Task.expiry_check:type_name -> zalstore.metadata.v1.ExpiryCheck
+	11, // 13: zalstore.metadata.v1.Task.sweep:type_name -> zalstore.metadata.v1.Sweep
+	9,  // 14: zalstore.metadata.v1.Task.feed_trim:type_name -> zalstore.metadata.v1.FeedTrim
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_records_proto_init() }

@@ -52,6 +52,7 @@ func (m *State) CloneVT() *State {
 	r.LifecycleRevision = m.LifecycleRevision
 	r.SuspendedLifecycleCount = m.SuspendedLifecycleCount
 	r.EarliestUnixMs = m.EarliestUnixMs
+	r.Move = m.Move.CloneVT()
 	if rhs := m.Group; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -480,6 +481,9 @@ func (this *State) EqualVT(that *State) bool {
 		return false
 	}
 	if this.EarliestUnixMs != that.EarliestUnixMs {
+		return false
+	}
+	if !this.Move.EqualVT(that.Move) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -943,6 +947,18 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Move != nil {
+		size, err := m.Move.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.EarliestUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestUnixMs))
@@ -1997,6 +2013,10 @@ func (m *State) SizeVT() (n int) {
 	if m.EarliestUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarliestUnixMs))
 	}
+	if m.Move != nil {
+		l = m.Move.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2987,6 +3007,42 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Move", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Move == nil {
+				m.Move = &protocol.Move{}
+			}
+			if err := m.Move.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

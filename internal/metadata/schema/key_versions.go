@@ -90,14 +90,19 @@ func (k *KeyVersions) FindOwnerVersion(ownerVersionID string, replicaID protocol
 		return k.GetVersion(id)
 	}
 	if replicaID != 0 {
-		isReplica := func(name ReplicaName) bool { return name.TransactionID == replicaID }
-		if slices.ContainsFunc(k.Current.Chunk.Replicas.List(), isReplica) ||
-			slices.ContainsFunc(k.Current.Chunk.ListFormerReplicas(), isReplica) {
+		if k.Current.Chunk.namesTransaction(replicaID) {
 			return k.Current
 		}
-		if version := k.GetVersion(VersionID{TransactionID: replicaID}); version.Kind != ObjectAbsent {
+		// An imported version can have this ID from another cell's transaction.
+		if version := k.GetVersion(VersionID{TransactionID: replicaID}); version.Chunk.namesTransaction(replicaID) {
 			return version
 		}
 	}
 	return k.FindVersion(protocol.NullVersionID)
+}
+
+// namesTransaction reports whether the transaction id wrote a replica, a fragment or a former replica of the chunk.
+func (c *ChunkRow) namesTransaction(id protocol.TransactionID) bool {
+	isWritten := func(name ReplicaName) bool { return name.TransactionID == id }
+	return slices.ContainsFunc(c.Replicas.List(), isWritten) || slices.ContainsFunc(c.ListFormerReplicas(), isWritten)
 }

@@ -25,6 +25,8 @@ const (
 	TableSlots = 'H'
 	// (access key ID) -> 1 if the cell has had the key, else 0
 	TableRevokedKey = 'K'
+	// (move ID, position) -> protocol.MoveItem
+	TableJournal = 'J'
 	// (bucket name) -> protocol.Lifecycle
 	TableLifecycle = 'L'
 	// (hash of a key of TableObject) -> uvarint Unix milliseconds, the date of a removed version while it is recent

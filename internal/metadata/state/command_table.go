@@ -157,6 +157,15 @@ var commandTable = []*operation{
 		scope: scopeCell,
 		apply: (*Machine).resumeSlots, validate: validateResumption, minVersion: protocol.ClusterVersion3,
 	}),
+	defineCommand((*protocol.Command).GetMove, rule[*protocol.MoveCommand]{
+		scope: scopeCell,
+		apply: (*Machine).applyMoveCommand, validate: validateMoveCommand, minVersion: protocol.ClusterVersion3,
+	}),
+	defineCommand((*protocol.Command).GetImport, rule[*protocol.ImportCommand]{
+		scope: scopeCell,
+		apply: (*Machine).applyImportCommand, validate: validateImportCommand,
+		describeWrite: writeNoObject[*protocol.ImportCommand], minVersion: protocol.ClusterVersion3,
+	}),
 
 	defineCommand((*protocol.Command).GetDropFormerReplicas, rule[*protocol.DropFormerReplicas]{
 		scope: scopeCell,

@@ -25,9 +25,11 @@ func (m *Machine) isCompletionRecord(owner *protocol.Owner) bool {
 func (m *Machine) putCompletionRecord(
 	reference *protocol.UploadReference, prepare *protocol.Prepare,
 ) *protocol.Outcome {
-	if _, refusal := m.findOpenUpload(reference); refusal != nil {
+	upload, refusal := m.findOpenUpload(reference)
+	if refusal != nil {
 		return refusal
 	}
+	m.trackCompletionRecord(upload)
 	records, limit := m.listCompletionRecords(reference.UploadId), maxCompletionRecords
 	if m.state.ClusterVersion < protocol.ClusterVersion2 {
 		limit = 1

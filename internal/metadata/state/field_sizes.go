@@ -31,6 +31,11 @@ var largeFieldBytes = map[[2]protoreflect.Name]int{
 	{"MarkDamaged", "replicas"}:             schema.MaxReplicasPerCommand * 2 * protocol.MaxKeyBytes,
 	{"SettingRecord", "value"}:              maxSettingBytes,
 	{"SettingsPage", "records"}:             maxSettingsPageBytes + 2*maxSettingBytes,
+	{"BeginMove", "slots"}:                  defaultMaxListBytes,
+	{"ImportCommand", "put_version"}:        defaultMaxListBytes,
+	{"ImportedChunk", "version_row"}:        defaultMaxListBytes,
+	{"MovedUpload", "row"}:                  defaultMaxListBytes,
+	{"MovedOutcome", "outcome"}:             defaultMaxListBytes / 4,
 	{"DeletionsDone", "cursor"}:             defaultMaxListBytes,
 }
 

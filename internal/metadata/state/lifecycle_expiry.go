@@ -35,8 +35,7 @@ func (m *Machine) expireByRule(expiry *protocol.ExpireByRule) *protocol.Outcome 
 	}
 	outcome := expire(expiry, rule, clock)
 	if outcome.Code == protocol.Code_OK {
-		term, _ := protocol.SplitTransactionID(m.state.Watermark)
-		m.effects.Expired = append(m.effects.Expired, Expiry{Command: expiry, RuleID: rule.Id, Term: term})
+		m.effects.Expired = append(m.effects.Expired, Expiry{Command: expiry, RuleID: rule.Id, Term: m.getTerm()})
 	}
 	return outcome
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
 	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/slot"
 )
 
 // Limits affect the rows that commands write, so all coordinators must use the same. Only tests change them.
@@ -59,6 +60,8 @@ type Machine struct {
 	cells *protocol.CellState
 	// version0Terms is in memory only, and affects no row or outcome.
 	version0Terms EndedTerms
+	// movingSlots holds the slots of State.move.
+	movingSlots slot.Set
 	// effects and samples belong to the current batch.
 	effects *Effects
 	samples []*protocol.StateSample
@@ -86,6 +89,7 @@ func Load(r schema.Reader, limits Limits) *Machine {
 		cells:          schema.GetCellState(r),
 		endedTerms:     LoadEndedTerms(r),
 		slots:          newSlotTable(schema.GetSlotTable(r)),
+		movingSlots:    state.Move.DecodeSlots(),
 		removedDates:   loadRemovedDates(r, batch),
 		outcomes:       outcomeTable{batch: batch, state: state, generationSize: limits.OutcomesPerGeneration},
 	}

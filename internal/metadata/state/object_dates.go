@@ -109,6 +109,7 @@ func (m *Machine) orderDate(name ObjectName, object, previous *schema.ObjectRow)
 		object.RaiseDate(unixMillis)
 		object.SharesSecond = object.HasSecondOf(unixMillis)
 	}
+	m.slots.orderAfterMove(name, object)
 	if previous.Kind != schema.ObjectAbsent && (!previous.IsDeleteMarker || previous.SharesSecond) &&
 		object.HasSecondOf(previous.GetModifiedUnixMillis()) {
 		object.SharesSecond = true

@@ -42,6 +42,7 @@ func (m *Machine) renewPart(upload *metadatapb.Upload, part *metadatapb.Part) {
 func (m *Machine) removePart(upload *metadatapb.Upload, part *metadatapb.Part) {
 	uploadID, partID := upload.Description.UploadId, part.Description.PartId
 	upload.AttemptCount--
+	m.trackPart(upload, part, -1)
 	m.batch.Delete(schema.MakePartKey(uploadID, partID))
 	if part.ChunkCount > 0 {
 		m.sweepRows(&metadatapb.Sweep{Prefix: schema.MakeChunkPrefix(uploadID, partID)})
@@ -139,6 +140,7 @@ func (m *Machine) finishPart(finish *protocol.FinishPart) *protocol.Outcome {
 			}
 		}
 		part.IsFinished, description.Digests, description.ModifiedUnixMs = true, finish.Digests, m.unixMillis
+		m.trackPart(upload, part, +1)
 		m.renewPart(upload, part)
 	}
 	return newContentOutcome(description.Size, description.ModifiedUnixMs, description.Digests)

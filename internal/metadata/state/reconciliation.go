@@ -202,6 +202,3 @@ func (m *Machine) resumeCopies(slots slot.Set, ownerCell uint32, hasNoRows bool)
 		r.PeerCell, r.HasPeer, r.MoveId = ownerCell, true, 0
 	})
 }
-
-// endMove forgets the move in which the cell takes part.
-func (m *Machine) endMove() {}

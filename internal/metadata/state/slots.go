@@ -15,10 +15,27 @@ type slotTable struct {
 	row *protocol.SlotTable
 	// unwritable is derived from row.
 	unwritable slot.Set
+	// maxOfferedUnixMillis is the highest SlotRange.OfferedUnixMs.
+	maxOfferedUnixMillis int64
 }
 
 func newSlotTable(row *protocol.SlotTable) slotTable {
-	return slotTable{row: row, unwritable: row.SelectSlots(protocol.SlotPhase.IsWritable).Complement()}
+	table := slotTable{row: row, unwritable: row.SelectSlots(protocol.SlotPhase.IsWritable).Complement()}
+	for _, r := range row.GetRanges() {
+		table.maxOfferedUnixMillis = max(table.maxOfferedUnixMillis, r.OfferedUnixMs)
+	}
+	return table
+}
+
+// orderAfterMove dates object as if its key had had a version at the hand-over, since removed dates do not move.
+func (t *slotTable) orderAfterMove(name ObjectName, object *schema.ObjectRow) {
+	if t.maxOfferedUnixMillis == 0 || object.GetModifiedUnixMillis()/1000 > t.maxOfferedUnixMillis/1000 {
+		return
+	}
+	if unixMillis := t.row.FindRange(slot.Compute(name.Bucket, name.Key)).GetOfferedUnixMs(); unixMillis != 0 {
+		object.RaiseDate(unixMillis)
+		object.SharesSecond = object.SharesSecond || object.HasSecondOf(unixMillis)
+	}
 }
 
 // setSlots applies change to the description of each of slots. Every change of the table passes through it, and the
@@ -44,7 +61,7 @@ func getOwnerName(owner *protocol.Owner) ObjectName {
 	return ObjectName{owner.GetBucket(), owner.GetKey()}
 }
 
-// checkWritable returns a refusal unless Apply may change the versions and uploads of name (R29). That refusal is never
+// checkWritable returns a refusal unless Apply may change the versions and uploads of name (R30). That refusal is never
 // stored as an outcome. A name without a key stands for a request about its bucket, which has no slot.
 func (m *Machine) checkWritable(name ObjectName) *protocol.Outcome {
 	if name.Bucket != "" && name.Key == "" {

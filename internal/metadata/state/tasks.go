@@ -105,7 +105,7 @@ func (m *Machine) sweepRow(key, value []byte, wasVisible bool) {
 			m.rowBudget -= chunk.ComputeReleaseCost() - 1
 		}
 		m.batch.deleteKnown(key, value)
-	case schema.TablePart, schema.TableEvent:
+	case schema.TablePart, schema.TableEvent, schema.TableJournal:
 		m.batch.deleteKnown(key, value)
 	}
 }

@@ -113,6 +113,8 @@ func (m *Machine) decideTransaction(
 		return m.decideCopy(prepare, commit.Votes)
 	case protocol.KindConversion:
 		return m.decideConversion(prepare, commit)
+	case protocol.KindImport:
+		return m.decideImport(prepare, commit.Votes)
 	}
 	return newAborted(prepare.TransactionId, "its kind has no commit rule"), false
 }
@@ -168,6 +170,8 @@ func (m *Machine) validatePrepare(prepare *protocol.Prepare) error {
 		return validateVolumeIDs(prepare.VolumeIds, 1)
 	case protocol.KindConversion:
 		return validateConversion(prepare)
+	case protocol.KindImport:
+		return validateImport(prepare)
 	}
 	return fmt.Errorf("transaction kind %d has no validation rule", prepare.GetKind())
 }

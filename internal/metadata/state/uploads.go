@@ -35,6 +35,7 @@ func (m *Machine) findOpenUpload(reference *protocol.UploadReference) (*metadata
 }
 
 func (m *Machine) writeUpload(upload *metadatapb.Upload) {
+	m.trackUpload(upload, false)
 	m.batch.setRecord(schema.MakeUploadKey(upload.Description.UploadId), upload)
 }
 
@@ -83,6 +84,7 @@ func (m *Machine) unlistUpload(upload *metadatapb.Upload) {
 // removeUpload removes an upload to which no object row refers, with its parts and chunks.
 func (m *Machine) removeUpload(upload *metadatapb.Upload) {
 	id := upload.Description.UploadId
+	m.trackUpload(upload, true)
 	m.batch.Delete(schema.MakeUploadKey(id))
 	if upload.Phase == metadatapb.UploadPhase_OPEN {
 		m.unlistUpload(upload)

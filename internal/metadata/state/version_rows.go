@@ -51,6 +51,7 @@ func (m *Machine) replaceVersionRows(name ObjectName, previous, next *schema.Obj
 	if next.Kind == schema.ObjectSingleChunk {
 		checkChunk(m.batch, &next.Chunk)
 	}
+	m.trackVersion(name, previous, next)
 	if next.IsCurrentObject() {
 		m.objects.set(name, next)
 	} else if previous.IsCurrentObject() {

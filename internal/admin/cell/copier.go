@@ -1,0 +1,166 @@
+package cell
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/rpc"
+	"github.com/zalvora/zalstore/internal/rpc/retry"
+)
+
+const (
+	maxConcurrentKeys = 512
+	// maxKeyAttemptCount bounds the attempts at one key, which fail if it changes in either cell after it was read.
+	maxKeyAttemptCount = 8
+	maxListedKeyCount  = 20
+	// callTimeout bounds a call to a leader that is alive, but cannot commit.
+	callTimeout = 10 * time.Second
+)
+
+// LostContentError reports keys whose content the source cannot read. A move never skips a key.
+type LostContentError struct {
+	// Keys holds bucket/key for those that one page of the scan or journal contains.
+	Keys []string
+}
+
+func (e *LostContentError) Error() string {
+	return fmt.Sprintf("the source has lost content of %d keys, among them %s; "+
+		"list all with 'zalstore fsck', restore or delete them, and repeat the move",
+		len(e.Keys), strings.Join(e.Keys[:min(len(e.Keys), maxListedKeyCount)], ", "))
+}
+
+// copier makes items of the destination equal to the source's. It needs no lock against other runs of the command,
+// because the digest reveals whatever they undo.
+type copier struct {
+	source, destination *operator.Client
+	moveID              uint64
+	chunks              *chunkCopier
+}
+
+func callLeader[Request, Response rpc.Message](
+	ctx context.Context, cell *operator.Client, method rpc.Method[Request, Response], request Request,
+) (Response, error) {
+	return routing.CallLeaderWithTimeout(ctx, cell.Router, method, request, callTimeout)
+}
+
+func (c *copier) importRows(ctx context.Context, command *protocol.ImportCommand) error {
+	command.MoveId = c.moveID
+	_, err := callLeader(ctx, c.destination, protocol.MethodImportRows, command)
+	return err
+}
+
+func (c *copier) readRowPairs(ctx context.Context, items []*protocol.MoveItem) ([]rowPair, error) {
+	var rows [2][]*protocol.ItemRows
+	var reads errgroup.Group
+	for index, cell := range []*operator.Client{c.source, c.destination} {
+		reads.Go(func() (err error) {
+			rows[index], err = protocol.ReadAllItemRows(
+				items,
+				func(request *protocol.ReadItemsRequest) (*protocol.ItemRowsPage, error) {
+					return routing.CallAny(ctx, cell.Router, protocol.MethodReadItems, request)
+				},
+			)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	pairs := make([]rowPair, len(items))
+	for index, item := range items {
+		pairs[index] = rowPair{item, rows[0][index], rows[1][index]}
+	}
+	return pairs, nil
+}
+
+// copyItems returns nil once the destination has each of items as the source had it at some time during the call.
+func (c *copier) copyItems(ctx context.Context, items []*protocol.MoveItem) error {
+	var keys []*protocol.MoveItem
+	uploadIDs := map[[2]string][]uint64{}
+	for _, item := range items {
+		name := [2]string{item.Bucket, item.Key}
+		if uploadIDs[name] == nil {
+			keys = append(keys, &protocol.MoveItem{Bucket: item.Bucket, Key: item.Key})
+		}
+		uploadIDs[name] = append(uploadIDs[name], item.UploadId)
+	}
+	pairs, err := c.readRowPairs(ctx, keys)
+	if err != nil {
+		return err
+	}
+	var lostKeys []string
+	var lostKeysMutex sync.Mutex
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(maxConcurrentKeys)
+	for _, rows := range pairs {
+		copies.Go(func() error {
+			err := c.copyKeyWithRetries(ctx, rows, uploadIDs[[2]string{rows.item.Bucket, rows.item.Key}])
+			if err == nil {
+				return nil
+			}
+			path := rows.item.Bucket + "/" + rows.item.Key
+			if !errors.Is(err, errContentLost) {
+				return fmt.Errorf("copy %q: %w", path, err)
+			}
+			lostKeysMutex.Lock()
+			defer lostKeysMutex.Unlock()
+			lostKeys = append(lostKeys, fmt.Sprintf("%q", path))
+			return nil
+		})
+	}
+	if err := copies.Wait(); err != nil || len(lostKeys) == 0 {
+		return err
+	}
+	slices.Sort(lostKeys)
+	return &LostContentError{Keys: lostKeys}
+}
+
+func (c *copier) copyKeyWithRetries(ctx context.Context, rows rowPair, uploadIDs []uint64) error {
+	var backoff retry.Backoff
+	for attemptCount := 1; ; attemptCount++ {
+		err := c.copyKey(ctx, rows, uploadIDs)
+		// A failed precondition concerns the whole move.
+		if err == nil || attemptCount == maxKeyAttemptCount || protocol.GetCode(err) == protocol.Code_PRECONDITION_FAILED ||
+			backoff.Wait(ctx) != nil {
+			return err
+		}
+		// The attempt may have removed a version and not its upload.
+		for _, version := range rows.destination.Versions {
+			uploadIDs = append(uploadIDs, version.UploadId)
+		}
+		pairs, err := c.readRowPairs(ctx, []*protocol.MoveItem{rows.item})
+		if err != nil {
+			return err
+		}
+		rows = pairs[0]
+	}
+}
+
+// listItems returns a page of the scan or the journal of cell.
+func (c *copier) listItems(
+	ctx context.Context, cell *operator.Client, request *protocol.ListItemsRequest,
+) (*protocol.ItemPage, error) {
+	request.MoveId = c.moveID
+	return routing.CallAny(ctx, cell.Router, protocol.MethodListItems, request)
+}
+
+// copyScanPage copies the page of the scan of cell that starts at cursor.
+func (c *copier) copyScanPage(ctx context.Context, cell *operator.Client, cursor []byte) (*protocol.ItemPage, error) {
+	page, err := c.listItems(ctx, cell, &protocol.ListItemsRequest{
+		Start: &protocol.ListItemsRequest_ScanCursor{ScanCursor: cursor},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return page, c.copyItems(ctx, page.Items)
+}
