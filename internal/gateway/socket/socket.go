@@ -161,19 +161,37 @@ func (c *Conn) recordWriteError(err error) error {
 	return c.writeError
 }
 
+// sendWithoutWaiting spares the writes that fit the socket the update of a timer. The next attempt repeats any error,
+// or clears it if it is the expiry of an earlier write's deadline.
+func (c *Conn) sendWithoutWaiting(prefix, data []byte) (sentBytes int) {
+	if conn, isTCP := c.transport.(*tcp.Conn); isTCP && c.writeDeadline.Load() == nil {
+		sentBytes, _ = conn.TryWrite(prefix, data)
+	}
+	return sentBytes
+}
+
+// sendRemainder sends what follows the first sentBytes of prefix and data, until deadline.
+func (c *Conn) sendRemainder(prefix, data []byte, sentBytes int, deadline time.Time) (int, error) {
+	if err := c.transport.SetWriteDeadline(deadline); err != nil {
+		return 0, err
+	}
+	defer func() { _ = c.transport.SetWriteDeadline(time.Time{}) }() // The next write reports a closed socket.
+	return c.transport.WriteWithPrefix(prefix[min(sentBytes, len(prefix)):], data[max(sentBytes-len(prefix), 0):])
+}
+
 func (c *Conn) sendUntilIdle(prefix, data []byte) (sentBytes int, err error) {
+	c.writeTime = time.Now()
+	if sentBytes = c.sendWithoutWaiting(prefix, data); sentBytes == len(prefix)+len(data) {
+		return sentBytes, nil
+	}
 	for idleAttemptCount := 0; idleAttemptCount < attemptsPerTimeout; {
 		c.writeTime = time.Now()
 		deadline := c.writeTime.Add(c.idleTimeout / attemptsPerTimeout)
 		if limit := c.writeDeadline.Load(); limit != nil && limit.Before(deadline) {
 			deadline = *limit
 		}
-		if err := c.transport.SetWriteDeadline(deadline); err != nil {
-			return sentBytes, err
-		}
 		var byteCount int
-		byteCount, err = c.transport.WriteWithPrefix(prefix[min(sentBytes, len(prefix)):],
-			data[max(sentBytes-len(prefix), 0):])
+		byteCount, err = c.sendRemainder(prefix, data, sentBytes, deadline)
 		sentBytes += byteCount
 		switch {
 		case !errors.Is(err, os.ErrDeadlineExceeded):

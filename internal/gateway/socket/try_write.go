@@ -85,8 +85,13 @@ func (c *Conn) sendUntilTryDeadline(required, optional []byte) (int, error) {
 	if len(c.backlog) > 0 {
 		required, c.backlog = append(c.backlog, required...), nil
 	}
-	_ = c.transport.SetWriteDeadline(c.tryDeadline) // The write reports a closed socket too.
-	sentBytes, err := c.transport.WriteWithPrefix(required, optional)
+	var err error
+	sentBytes := c.sendWithoutWaiting(required, optional)
+	if sentBytes < len(required)+len(optional) {
+		var byteCount int
+		byteCount, err = c.sendRemainder(required, optional, sentBytes, c.tryDeadline)
+		sentBytes += byteCount
+	}
 	switch {
 	case !errors.Is(err, os.ErrDeadlineExceeded):
 		c.stallTime = time.Time{}
