@@ -8,6 +8,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 const (
@@ -84,6 +85,8 @@ type download struct {
 	// isServedLater means that memory was short, so Get read only one block. The download then counts towards the
 	// throughput when it ends, or the limiter would admit several times what the cluster serves.
 	isServedLater bool
+	// groupMember lets the first read share a write with those of the other gets of its round.
+	groupMember rpc.GroupMember
 }
 
 func newDownload(
@@ -166,7 +169,10 @@ func (d *download) readInline() (segment, error) {
 		// Get has returned, so nothing else shows the limiter that this request waits for the cluster again.
 		defer d.cell.admission.StartActivity(d.ctx, admission.Read).End(false)
 	}
-	next.isFirst = d.lastReturnTime.IsZero()
+	if next.isFirst = d.lastReturnTime.IsZero(); next.isFirst {
+		next.groupMember = &d.groupMember
+		defer d.groupMember.Leave() // The cache may have the bytes.
+	}
 	end := d.markRequested(next)
 	content, err := d.source.readSegment(d.ctx, next, reservation)
 	content.end = end

@@ -10,6 +10,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/requesttrace"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 // Head returns the current version of key without reading its content.
@@ -126,8 +127,11 @@ func (c *Client) openObject(
 ) (*Object, error) {
 	c.prepareLookup(request)
 	response, round, err := cell.lookUpInRound(ctx, request)
+	groupMember := round.GetReadMember()
+	defer groupMember.Leave()
 	for attemptCount := 0; ; attemptCount++ {
 		if attemptCount > 0 {
+			groupMember.Leave()
 			request.AcceptsUnconfirmed = round != nil && attemptCount == 1 && round.HasSucceeded()
 			response, err = cell.lookUp(ctx, request)
 		}
@@ -139,7 +143,8 @@ func (c *Client) openObject(
 		if confirmsFirst && !confirmLookup(ctx, round, response) {
 			continue
 		}
-		object, err := c.openVersion(ctx, cell, request, response, options)
+		object, err := c.openVersion(ctx, cell, request, response, options, &groupMember)
+		groupMember.Leave()
 		if confirmsFirst || confirmLookup(ctx, round, response) {
 			// A pooled message keeps the capacity of its lists, so a long one is left to the garbage collector.
 			if err == nil && len(response.Chunks)+len(response.Parts) <= 1 {
@@ -162,7 +167,7 @@ func confirmLookup(ctx context.Context, round *routing.Round, response *protocol
 // openVersion reads the first bytes of the version in response.
 func (c *Client) openVersion(
 	ctx context.Context, cell *cellClient, request *protocol.LookupRequest, response *protocol.LookupResponse,
-	options GetOptions,
+	options GetOptions, groupMember *rpc.GroupMember,
 ) (*Object, error) {
 	if err := checkFoundVersion(request, response); err != nil {
 		return nil, err
@@ -191,6 +196,7 @@ func (c *Client) openVersion(
 		return object, nil
 	}
 	object.download = newDownload(ctx, c, cell, request, response)
+	object.download.groupMember, *groupMember = *groupMember, rpc.GroupMember{}
 	if err := object.advance(); err != nil {
 		_ = object.Close()
 		return nil, err

@@ -12,6 +12,7 @@ import (
 	"github.com/zalvora/zalstore/client/internal/memory"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/internal/rpc/retry"
 )
 
@@ -36,6 +37,8 @@ type chunkRange struct {
 	start, end  int
 	// isFirst means that Get has not returned, and can still start over with another version.
 	isFirst bool
+	// groupMember is nil except for the first range.
+	groupMember *rpc.GroupMember
 }
 
 // alignToBlocks returns the smallest range of whole blocks that contains r.
@@ -96,7 +99,7 @@ func (s *versionSource) readBlocks(ctx context.Context, selection chunkRange) (c
 		cached, err = cache.GetOrLoad(ctx, unit, func() (*buffer.Buffer, error) {
 			return s.readFromVolumes(ctx, chunkRange{
 				chunk: unit.Chunk, chunkOffset: selection.chunkOffset, start: unit.Start, end: unit.End,
-				cell: selection.cell, isFirst: selection.isFirst,
+				cell: selection.cell, isFirst: selection.isFirst, groupMember: selection.groupMember,
 			})
 		})
 	} else if cached = cache.Get(unit); cached == nil {
@@ -114,7 +117,7 @@ func (s *versionSource) readBlocks(ctx context.Context, selection chunkRange) (c
 
 // readFromVolumes repeats the lookup whenever no replica is readable, because repair may have moved the chunk (R10).
 func (s *versionSource) readFromVolumes(ctx context.Context, selection chunkRange) (*buffer.Buffer, error) {
-	blocks := chunkio.BlockRange{Bucket: s.bucket, Key: s.key, Chunk: selection.chunk}
+	blocks := chunkio.BlockRange{Bucket: s.bucket, Key: s.key, Chunk: selection.chunk, GroupMember: selection.groupMember}
 	blocks.Start, blocks.End = selection.alignToBlocks()
 	cell := selection.cell
 	var err error

@@ -48,20 +48,20 @@ func (r *Router) lookUp(
 	return callReader(ctx, r, methodPooledLookup, request, xxh3.HashString(request.Key), true, round)
 }
 
-// callReader calls round.finishQueuing once, before it first waits. round may be nil.
+// callReader leaves the lookupWrites of round before it first waits. round may be nil.
 func callReader[Request, Response rpc.Message](
 	ctx context.Context, router *Router, method rpc.Method[Request, Response], request Request, affinity uint64,
 	isLookup bool, round *Round,
 ) (Response, error) {
-	defer func() { round.finishQueuing() }()
+	member := round.getLookupMember()
+	defer member.Leave()
 	var backoff retry.Backoff
 	var zero Response
 	startTime := time.Now()
 	for spentTime := time.Duration(0); ctx.Err() == nil; spentTime = time.Since(startTime) {
 		members, isOverloaded := router.members.Load(), false
 		if members.votingCount == 0 {
-			round.finishQueuing()
-			round = nil
+			member.Leave()
 			// Only a view shows which coordinators belong to the caller's cluster.
 			discovery := leaderCall{router: router, stopwatch: async.StartStopwatch(), timeout: noTimeout}
 			if _, err := discovery.waitForLeader(ctx); err != nil {
@@ -80,13 +80,8 @@ func callReader[Request, Response rpc.Message](
 			Targets: members.healths[:memberCount], Affinity: uint64(firstIndex),
 			Timeout: protocol.UnavailableTimeout, SpentTime: spentTime, PausedTime: &pausedTime,
 			Start: func(index int, callback func(Response, *buffer.Buffer, error)) rpc.Call {
-				if round == nil {
-					return method.Start(members.peers[index].WithDirectWrite(), request, nil, callback)
-				}
-				call := method.Start(members.peers[index].WithDeferredWrite(), request, nil, callback)
-				round.adoptCall(call)
-				round = nil
-				return call
+				defer member.Leave()
+				return method.Start(members.peers[index].WithDirectWrite().WithGroupOf(&member), request, nil, callback)
 			},
 			Verify: func(reply retry.Reply[Response]) error {
 				if row, _ := any(reply.Response).(*protocol.LookupResponse); lastResult.isAheadOf(row) {
@@ -104,6 +99,9 @@ func callReader[Request, Response rpc.Message](
 			},
 			// A brief lag does not warrant the full suspicion of a failure.
 			IsPermanent: func(err error) bool { return errors.Is(err, errLaggingMember) },
+		}
+		if member.IsInGroup() {
+			call.GetSendTime = round.getSendTime
 		}
 		members.pendingReadCounts[firstIndex].Add(1)
 		reply, err := call.Run(ctx, hedger)

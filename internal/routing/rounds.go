@@ -36,9 +36,11 @@ type Round struct {
 	startTime     time.Time
 	// result is nil if the round has failed.
 	result *roundResult
-	// calls has its final value when started is closed. unqueuedCount is the number of finishQueuing calls to come.
-	calls         []rpc.Call
-	unqueuedCount atomic.Int32
+	// calls and sharesReads have their final values when started is closed.
+	calls       []rpc.Call
+	sharesReads bool
+	// lookupWrites holds the lookups back until the round's own requests follow them. readWrites is for their first reads.
+	lookupWrites, readWrites rpc.WriteGroup
 
 	// roundQueue.mutex guards the remaining fields.
 	states       []*consensuspb.MemberState
@@ -81,7 +83,7 @@ func (r *Router) JoinRound() *Round {
 	return r.joinRound(false)
 }
 
-// joinRound is JoinRound. If sharesWrites, the caller must call finishQueuing once after the start of a non-nil result.
+// joinRound is JoinRound. If sharesWrites, the caller is a member of the lookupWrites of a non-nil result.
 func (r *Router) joinRound(sharesWrites bool) *Round {
 	if r.clock.Load() == nil {
 		return nil
@@ -94,12 +96,15 @@ func (r *Router) joinRound(sharesWrites bool) *Round {
 		return nil
 	}
 	if q.next == nil {
-		q.next = &Round{started: make(chan struct{}), done: make(chan struct{})}
-		q.next.unqueuedCount.Store(1) // This is for startRound.
+		q.next = &Round{
+			started: make(chan struct{}), done: make(chan struct{}),
+			lookupWrites: rpc.WriteGroup{HoldsRequests: true}, readWrites: rpc.WriteGroup{MaxDelay: maxReadDelay},
+		}
+		q.next.lookupWrites.AddMembers(1) // This is for startRound.
 	}
 	round := q.next
 	if round.lookupCount++; sharesWrites && !isFailing {
-		round.unqueuedCount.Add(1)
+		round.lookupWrites.AddMembers(1)
 	}
 	interval := q.getInterval()
 	isDue := age >= interval
@@ -156,16 +161,18 @@ func (r *Router) startRound(round *Round) {
 	}
 	round.timeout = time.AfterFunc(lateLeaderDelay, func() { r.stopWaitingForLeader(round) })
 	q.pending = append(q.pending, round)
+	round.planReads(len(r.GetVolumes().Routes))
 	q.mutex.Unlock()
 
 	callback := func(state *consensuspb.MemberState, _ *buffer.Buffer, err error) { r.addRoundReply(round, state, err) }
 	round.calls = make([]rpc.Call, members.votingCount)
+	member := rpc.GroupMember{Group: &round.lookupWrites}
 	for index := range round.calls {
-		peer := members.peers[index].WithDeferredWrite()
+		peer := members.peers[index].WithGroupOf(&member)
 		round.calls[index] = consensuspb.MethodGetMemberState.Start(peer, &consensuspb.Empty{}, nil, callback)
 	}
 	close(round.started)
-	round.finishQueuing()
+	member.Leave()
 }
 
 func (r *Router) addRoundReply(round *Round, state *consensuspb.MemberState, err error) {

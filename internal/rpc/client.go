@@ -90,6 +90,7 @@ type Peer struct {
 	acceptsAlias bool
 	sendMode     sendMode
 	writeWindow  time.Duration
+	group        *WriteGroup
 	// connection, if not nil, replaces the one that the method's class selects.
 	connection *clientConnection
 }
@@ -144,9 +145,12 @@ func (s *connectionSlots) selectSlot(class Class, transferBytes int) int {
 	return bestSlot
 }
 
+func (e *endpoint) getSlots(method *untypedMethod) *connectionSlots {
+	return &e.slots[method.access.getRequirement()]
+}
+
 func (e *endpoint) getConnection(method *untypedMethod, transferBytes int) (*clientConnection, error) {
-	requirement := method.access.getRequirement()
-	slots := &e.slots[requirement]
+	slots := e.getSlots(method)
 	slot := &slots[slots.selectSlot(method.class, transferBytes)]
 	connection := slot.Load()
 	if connection != nil {
@@ -165,7 +169,7 @@ func (e *endpoint) getConnection(method *untypedMethod, transferBytes int) (*cli
 	}
 	if slot.Load() == connection {
 		replacement := &clientConnection{address: e.address, writer: newFrameWriter(e.client.load)}
-		network := checkedNetwork{e.client.network, requirement}
+		network := checkedNetwork{e.client.network, method.access.getRequirement()}
 		e.client.goroutines.Go(func() { replacement.run(e.client.ctx, network, e.client.pingPhase) })
 		slot.Store(replacement)
 	}

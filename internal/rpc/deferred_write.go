@@ -14,8 +14,3 @@ func (c Call) Flush() {
 		c.connection.writer.unlockAndFlush()
 	}
 }
-
-// SharesConnectionWith reports whether a Flush of either call writes both.
-func (c Call) SharesConnectionWith(other Call) bool {
-	return c.connection == other.connection
-}

@@ -29,8 +29,8 @@ func TestDeferredRequestWaitsForAFlushOrAnotherWrite(t *testing.T) {
 		require.NoError(t, err)
 		synctest.Wait()
 
-		first, second := startCall(peer.WithDeferredWrite()), startCall(peer.WithDeferredWrite())
-		require.True(t, first.SharesConnectionWith(second))
+		first := startCall(peer.WithDeferredWrite())
+		startCall(peer.WithDeferredWrite())
 		require.EqualValues(t, 1, requestCount.Load())
 		first.Flush()
 		synctest.Wait()

@@ -25,6 +25,8 @@ const (
 	sendByCaller
 	// sendOnFlush leaves the frame to flushReplies or Call.Flush, so that a batch of frames shares a write.
 	sendOnFlush
+	// sendOnRelease keeps the frame out of every write until its WriteGroup releases it.
+	sendOnRelease
 	// sendInWindow lets the frame wait for the end of the writeWindow.
 	sendInWindow
 )
@@ -36,7 +38,7 @@ func (w *frameWriter) unlockAndSend(mode sendMode) {
 	case w.hasOwner || pendingBytes == 0:
 	case pendingBytes > maxDirectWriteBytes:
 		w.wakeWriterLocked()
-	case mode == sendOnFlush:
+	case mode == sendOnFlush || mode == sendOnRelease:
 	case mode == sendInWindow && pendingBytes <= maxPacedWriteBytes && w.scheduleWriteLocked():
 	case mode == sendByCaller && (pendingBytes > maxPacedWriteBytes || !w.load.isBusy()):
 		w.unlockAndWriteDirectly()

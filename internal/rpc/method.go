@@ -91,7 +91,11 @@ func (m *untypedMethod) enqueueRequest(
 	peer Peer, request Message, payload *buffer.Buffer, callback any,
 ) (call Call, err error) {
 	pending := pendingCall{method: m, callback: callback, transferBytes: payload.Len() + peer.replyBytes}
+	slots := peer.endpoint.getSlots(m)
 	if call.connection = peer.connection; call.connection == nil {
+		call.connection = peer.group.findConnection(slots, pending.transferBytes)
+	}
+	if call.connection == nil {
 		call.connection, err = peer.endpoint.getConnection(m, pending.transferBytes)
 	}
 	if err == nil {
@@ -101,6 +105,7 @@ func (m *untypedMethod) enqueueRequest(
 	if err != nil {
 		return Call{}, m.wrapError(peer.endpoint.address, err)
 	}
+	peer.group.addRequest(slots, call.connection, pending.transferBytes)
 	return call, nil
 }
 

@@ -86,9 +86,11 @@ type frameWriter struct {
 	backlog   []byte
 	directErr error
 
-	mutex       sync.Mutex
-	hasOwner    bool
-	pending     frameBatch
+	mutex    sync.Mutex
+	hasOwner bool
+	pending  frameBatch
+	// held has the frames of sendOnRelease, which no write takes. queuedBytes counts them.
+	held        []byte
 	queuedBytes int
 	isClosed    bool
 	// lastWriteTime is the end of the last write, and pause the least time from then to the next one.
@@ -133,22 +135,43 @@ func (w *frameWriter) enqueueRequest(
 	w.mutex.Lock()
 	defer w.unlockAndSend(mode)
 	if expected != w.expected {
+		w.releaseHeldLocked() // They belong to the previous statement.
 		statement := frameHeader{kind: kindRequest, methodID: expectationMethodID}
 		if err := w.enqueueLocked(statement, new(identityMessage(expected)), nil); err != nil {
 			return err
 		}
 		w.expected = expected
 	}
+	if mode == sendOnRelease && payload == nil {
+		return w.holdLocked(header, message)
+	}
 	return w.enqueueLocked(header, message, payload)
 }
 
-func (w *frameWriter) enqueueLocked(header frameHeader, message Message, payload *buffer.Buffer) error {
-	header.payloadBytes = payload.Len()
+func (w *frameWriter) checkRoomLocked(message Message) error {
 	if w.isClosed {
 		return fmt.Errorf("%w: %w", ErrNotSent, net.ErrClosed)
 	}
 	if w.queuedBytes > maxQueuedBytes && message != nil {
 		return errSendQueueFull
+	}
+	return nil
+}
+
+// appendFrameLocked is appendFrame that adds the frame to queuedBytes.
+func (w *frameWriter) appendFrameLocked(destination []byte, header frameHeader, message Message) ([]byte, error) {
+	encoded, err := appendFrame(destination, header, message)
+	if err != nil {
+		return destination, fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	w.queuedBytes += len(encoded) - len(destination) + header.payloadBytes
+	return encoded, nil
+}
+
+func (w *frameWriter) enqueueLocked(header frameHeader, message Message, payload *buffer.Buffer) error {
+	header.payloadBytes = payload.Len()
+	if err := w.checkRoomLocked(message); err != nil {
+		return err
 	}
 	w.enqueueReceiptLocked()
 	if payload.IsCiphertext() {
@@ -156,10 +179,9 @@ func (w *frameWriter) enqueueLocked(header frameHeader, message Message, payload
 	} else {
 		header.payloadMode = payloadInsideTLS
 	}
-	previousBytes := len(w.pending.encoded)
-	encoded, err := appendFrame(w.pending.encoded, header, message)
+	encoded, err := w.appendFrameLocked(w.pending.encoded, header, message)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrNotSent, err)
+		return err
 	}
 	w.pending.encoded = encoded
 	if header.payloadBytes > 0 {
@@ -167,7 +189,6 @@ func (w *frameWriter) enqueueLocked(header frameHeader, message Message, payload
 			queuedPayload{offset: len(encoded), payload: payload.Retain(), mode: header.payloadMode})
 		w.pending.payloadBytes += header.payloadBytes
 	}
-	w.queuedBytes += len(encoded) - previousBytes + header.payloadBytes
 	return nil
 }
 
@@ -177,7 +198,7 @@ func (w *frameWriter) close() {
 	defer w.unlockAndAdmitReplies()
 	w.isClosed = true
 	w.pending.reset()
-	w.receipts.unconfirmed = nil
+	w.held, w.receipts.unconfirmed = nil, nil
 	w.wakeWriterLocked()
 }
 
@@ -235,20 +256,30 @@ func (w *frameWriter) writeBatch(connection net.Conn, batch *frameBatch) error {
 	if canBatch {
 		batcher.beginBatch()
 	}
-	offset := 0
-	for _, queued := range batch.payloads {
-		if err := w.writeBytes(connection, connection.Write, batch.encoded[offset:queued.offset]); err != nil {
-			return err
-		}
-		if err := w.writePayload(connection, queued); err != nil {
-			return err
-		}
-		offset = queued.offset
-	}
-	if err := w.writeBytes(connection, connection.Write, batch.encoded[offset:]); err != nil || !canBatch {
+	if err := w.writeFrames(connection, batch); err != nil || !canBatch {
 		return err
 	}
 	return batcher.endBatch()
+}
+
+func (w *frameWriter) writeFrames(connection net.Conn, batch *frameBatch) error {
+	if len(batch.payloads) == 0 {
+		return w.writeBytes(connection, connection.Write, batch.encoded)
+	}
+	records, offset := recordJoiner{writer: w, connection: connection, storage: buffer.Get(maxRecordBytes)}, 0
+	defer records.storage.Release()
+	for _, queued := range batch.payloads {
+		records.add(batch.encoded[offset:queued.offset])
+		if offset = queued.offset; queued.mode == payloadInsideTLS {
+			records.add(queued.payload.Bytes())
+		} else if err := records.flush(); err != nil {
+			return err
+		} else if err := w.writeCiphertext(connection, queued.payload, queued.mode); err != nil {
+			return err
+		}
+	}
+	records.add(batch.encoded[offset:])
+	return records.flush()
 }
 
 func (w *frameWriter) extendDeadline(connection net.Conn) error {
@@ -257,13 +288,6 @@ func (w *frameWriter) extendDeadline(connection net.Conn) error {
 	}
 	w.deadline = time.Now().Add(writeTimeout)
 	return connection.SetWriteDeadline(w.deadline)
-}
-
-func (w *frameWriter) writePayload(connection net.Conn, queued queuedPayload) error {
-	if queued.mode == payloadInsideTLS {
-		return w.writeBytes(connection, connection.Write, queued.payload.Bytes())
-	}
-	return w.writeCiphertext(connection, queued.payload, queued.mode)
 }
 
 // writeBytes passes data to write, which is a method of connection.

@@ -39,13 +39,13 @@ func (w *chunkWrite) preparePayload(plaintext *buffer.Buffer, key *chunkcipher.D
 
 // openBlocks verifies the content of blocks, and decrypts it in place if it is ciphertext. The tags then replace the
 // checksums, and only the owner row selects the chunk key.
-func openBlocks(blocks BlockRange, table protocol.BlockChecksums, content []byte) error {
+func openBlocks(blocks BlockRange, table protocol.BlockChecksums, content *buffer.Buffer) error {
 	chunk, firstBlock := blocks.Chunk, blocks.Start/protocol.BlockBytes
 	if len(chunk.Encryption) == 0 {
-		return protocol.VerifyBlocks(chunk.Checksum, table, firstBlock, content)
+		return protocol.VerifyBlocks(chunk.Checksum, table, firstBlock, content.Bytes())
 	}
 	size := int(chunk.Size)
-	if err := blocks.DataKey.Decrypt(chunk.Encryption, size, table.GetSeal(size), firstBlock, content); err != nil {
+	if err := blocks.DataKey.DecryptBuffer(chunk.Encryption, size, table.GetSeal(size), firstBlock, content); err != nil {
 		return protocol.WithCode(protocol.Code_REPLICA_CORRUPT, err)
 	}
 	return nil

@@ -85,6 +85,8 @@ type BlockRange struct {
 	DataKey *chunkcipher.DataKey
 	// Start and End are offsets in the chunk. Each is a multiple of protocol.BlockBytes or the size of the chunk.
 	Start, End int
+	// GroupMember, which may be nil, shares the write of the first request, and leaves its group then.
+	GroupMember *rpc.GroupMember
 }
 
 // Read returns the verified bytes of blocks (R10), which the caller releases. It fails when too many shards have, or
@@ -184,7 +186,10 @@ func (r *Reader) startRead(
 	}
 	progress.addPeer(peer)
 	size, isEncrypted := blocks.End-blocks.Start, len(blocks.Chunk.Encryption) > 0
-	if peer = peer.WithReplySize(size).WithDirectWrite(); rpc.IsLargeTransfer(size) {
+	if peer = peer.WithReplySize(size).WithDirectWrite(); blocks.GroupMember.IsInGroup() {
+		peer = peer.WithGroupOf(blocks.GroupMember)
+		defer blocks.GroupMember.Leave()
+	} else if rpc.IsLargeTransfer(size) {
 		// Large reads spread over several connections, so even those of a busy client rarely share a write.
 		peer = peer.WithDeferredWrite()
 		defer func() { call.Flush() }()
@@ -209,7 +214,7 @@ func verifyReply(blocks BlockRange, reply retry.Reply[*protocol.ReadResponse]) e
 		return protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "read returned %d bytes, expected %d",
 			reply.Payload.Len(), expected)
 	}
-	return openBlocks(blocks, reply.Response.BlockChecksums, reply.Payload.Bytes())
+	return openBlocks(blocks, reply.Response.BlockChecksums, reply.Payload)
 }
 
 func (r *Reader) reportDamage(blocks BlockRange, replica *protocol.Replica, cause error) {

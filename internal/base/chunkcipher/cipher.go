@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
 )
@@ -89,6 +90,17 @@ func (c *blockCipher) encryptBlock(index int, destination, plaintext []byte) (ta
 // header and chunkBytes come from a trusted source, and the caller checks that it has received as many blocks as it
 // requested. seal and blocks need no trust. After an error, the content of blocks is undefined.
 func (k *DataKey) Decrypt(header Header, chunkBytes int, seal Seal, firstBlock int, blocks []byte) error {
+	return k.decrypt(header, chunkBytes, seal, firstBlock, slices.Clip(blocks))
+}
+
+// DecryptBuffer is Decrypt for the content of a buffer to which the caller has the only reference. It saves a copy of
+// the last block if the buffer has spare capacity.
+func (k *DataKey) DecryptBuffer(header Header, chunkBytes int, seal Seal, firstBlock int, blocks *buffer.Buffer) error {
+	return k.decrypt(header, chunkBytes, seal, firstBlock, blocks.Bytes())
+}
+
+// decrypt may change the spare capacity of blocks temporarily.
+func (k *DataKey) decrypt(header Header, chunkBytes int, seal Seal, firstBlock int, blocks []byte) error {
 	if id, err := header.ParseKeyID(); err != nil {
 		return err
 	} else if id != k.id {
@@ -112,10 +124,10 @@ func (k *DataKey) Decrypt(header Header, chunkBytes int, seal Seal, firstBlock i
 
 // decryptBlock decrypts blocks[:size]. It finds room for the tag as encryptBlock does.
 func (c *blockCipher) decryptBlock(index int, blocks []byte, size int, tag []byte) error {
-	sealed := blocks
-	if len(blocks) >= size+TagBytes {
-		saved := [TagBytes]byte(blocks[size:])
-		defer copy(blocks[size:], saved[:])
+	sealed := blocks[:cap(blocks)]
+	if len(sealed) >= size+TagBytes {
+		saved := [TagBytes]byte(sealed[size:])
+		defer copy(sealed[size:], saved[:])
 	} else {
 		temporary := buffer.Get(size + TagBytes)
 		defer temporary.Release()

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/base/buffer"
 )
 
 func newRandomBytes(size int) []byte {
@@ -41,6 +43,18 @@ func TestEveryBlockRangeDecrypts(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestDecryptBufferRestoresItsSpareCapacity(t *testing.T) {
+	const size = BlockBytes + 100
+	key, plaintext, ciphertext := GenerateRootKey().DeriveDataKey(1), newRandomBytes(size), make([]byte, size)
+	seal := key.Encrypt(ciphertext, plaintext)
+	for _, spareBytes := range []int{0, TagBytes - 1, TagBytes, 1000} {
+		spare := newRandomBytes(spareBytes)
+		storage := slices.Clip(slices.Concat(ciphertext, spare))
+		require.NoError(t, key.DecryptBuffer(seal.GetHeader(), size, seal, 0, buffer.Wrap(storage[:size])))
+		require.True(t, bytes.Equal(slices.Concat(plaintext, spare), storage))
 	}
 }
 

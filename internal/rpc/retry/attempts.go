@@ -69,6 +69,14 @@ func (s attemptSet) hasPending() bool {
 	return slices.ContainsFunc(s.attempts, func(candidate attempt) bool { return candidate.isPending })
 }
 
+// postponeStart moves the start of an attempt to sendTime if that is later, and returns the start.
+func (s attemptSet) postponeStart(index int, sendTime time.Time) time.Time {
+	if sendTime.After(s.attempts[index].startTime) {
+		s.attempts[index].startTime = sendTime
+	}
+	return s.attempts[index].startTime
+}
+
 // finish records the reply of a target and returns its latency.
 func (s attemptSet) finish(index int) time.Duration {
 	s.attempts[index].isPending = false

@@ -80,6 +80,9 @@ type HedgedCall[Response any] struct {
 	// SilenceTimeout, if not 0, replaces Timeout while no target answers probes, which tells an outage from a slow
 	// transfer.
 	SilenceTimeout time.Duration
+	// GetSendTime, if not nil, is for a first attempt that is held back briefly. It returns the time of its release, or
+	// the present time until then. Latencies and hedge delays count from that.
+	GetSendTime func() time.Time
 	// Start calls a target, with the contract of rpc.Method.Start.
 	Start func(targetIndex int, callback func(Response, *buffer.Buffer, error)) rpc.Call
 	// Verify runs on the caller's goroutine. It returns nil to accept a reply, or the reason to try another target.
@@ -105,13 +108,20 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 	defer hedger.waiters.Release(waiter)
 	attempts := newAttemptSet(c.Targets, c.Affinity, waiter.attempts)
 	defer attempts.cancelPending()
-	for c.startAttempt(attempts, attempts.findUncalled(), waiter); attempts.hasPending(); {
-		switch reply, hasReply := WaitForReply[Response](ctx, waiter); {
+	firstIndex, sendTime, isHeld := attempts.findUncalled(), startTime, c.GetSendTime != nil
+	for c.startAttempt(attempts, firstIndex, waiter); attempts.hasPending(); {
+		reply, hasReply := WaitForReply[Response](ctx, waiter)
+		if isHeld {
+			sendTime = attempts.postponeStart(firstIndex, c.GetSendTime())
+			isHeld = !hasReply && ctx.Err() == nil && waiter.resetTickerIfPositive(firstDelay-time.Since(sendTime))
+		}
+		switch {
+		case isHeld:
 		case hasReply:
 			latency := attempts.finish(reply.TargetIndex)
 			err := c.Verify(reply)
 			if err == nil {
-				attempts.updateHealths(reply.TargetIndex, latency < delay, time.Since(startTime) >= delay)
+				attempts.updateHealths(reply.TargetIndex, latency < delay, time.Since(sendTime) >= delay)
 				hedger.recordSuccess(latency)
 				return reply, nil
 			}

@@ -152,3 +152,13 @@ func TestLateReplyNeverAnswersAnotherCall(t *testing.T) {
 		}
 	})
 }
+
+func TestHedgeDelayCountsFromTheReleaseOfAHeldAttempt(t *testing.T) {
+	for _, holdTime := range []time.Duration{0, minHedgeDelay / 2, 2*minHedgeDelay + 1} {
+		synctest.Test(t, func(t *testing.T) {
+			call, releaseTime := newFakeCall(newPausedNode(), &fakeNode{}), time.Now().Add(holdTime)
+			call.GetSendTime = func() time.Time { return time.Now().Add(min(time.Until(releaseTime), 0)) }
+			require.Equal(t, holdTime+minHedgeDelay, runConcurrently(t, call, &Hedger{}, 1))
+		})
+	}
+}

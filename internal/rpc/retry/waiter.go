@@ -55,6 +55,14 @@ func (p *WaiterPool) Release(waiter *Waiter) {
 	}
 }
 
+// resetTickerIfPositive reports whether interval is positive.
+func (w *Waiter) resetTickerIfPositive(interval time.Duration) bool {
+	if interval > 0 {
+		w.ticker.Reset(interval)
+	}
+	return interval > 0
+}
+
 // NewCallback returns a callback for rpc.Method.Start that passes the reply to waiter.
 func NewCallback[Response any](waiter *Waiter, targetIndex int) func(Response, *buffer.Buffer, error) {
 	waiter.pendingCount++

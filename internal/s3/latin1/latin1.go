@@ -29,11 +29,12 @@ func DecodeHeaders(stored map[string]string) {
 
 // EncodeStoredHeader returns a stored value in the encoding in which it arrived.
 func EncodeStoredHeader(stored map[string]string, name string) string {
-	if slices.Contains(strings.Fields(stored[namesHeader]), name) {
+	value := stored[name]
+	if value != "" && slices.Contains(strings.Fields(stored[namesHeader]), name) {
 		// It fails if a Go client has changed the value since.
-		if encoded, err := charmap.ISO8859_1.NewEncoder().String(stored[name]); err == nil {
+		if encoded, err := charmap.ISO8859_1.NewEncoder().String(value); err == nil {
 			return encoded
 		}
 	}
-	return stored[name]
+	return value
 }
