@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/chunkstore/index"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
@@ -16,10 +17,11 @@ const (
 	// copies at most 3 bytes for each byte that it frees.
 	wasteDivisor  = 4
 	minWasteBytes = 32 << 10
-	// A store that is short of space tolerates less: wastePerFreeShare times its free share, and at least minWasteShare.
-	// That begins at a fullness of 87.5%, and copies at most 31 bytes for each byte that it frees.
+	// A store that is short of space tolerates less: wastePerFreeShare times the share that is left for puts, and at least
+	// minWasteShare. That begins at a fullness of 85.5%, and copies at most 127 bytes for each byte that it frees. A
+	// store that refuses puts gains no further waste, so it would stay full with any share that it tolerates.
 	wastePerFreeShare = 2
-	minWasteShare     = 1.0 / 32
+	minWasteShare     = 1.0 / 128
 	// A segment is also compacted if under 1/sparseDivisor of its length is live, which bounds the number of files.
 	sparseDivisor = 8
 	// Where holes return no space, a segment is compacted once they are 1/holeDivisor of it.
@@ -58,7 +60,7 @@ func (s *Store) shouldCompact(u *segmentUsage) bool {
 func (s *Store) getToleratedWasteShare() float64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return max(wastePerFreeShare*(1-s.getSpace().GetFullness()), minWasteShare)
+	return max(wastePerFreeShare*(protocol.PutFullnessLimit-s.getSpace().GetFullness()), minWasteShare)
 }
 
 // countOccupiedBytes includes the holes of a sealed segment if mayRetainHoles.

@@ -30,14 +30,18 @@ func fillStore(t *testing.T, size, payloadPercent int) (*testStore, []protocol.T
 }
 
 func TestNearlyFullStoreAcceptsOverwrites(t *testing.T) {
-	for _, test := range []struct{ size, payloadPercent int }{{4096, 70}, {16384, 85}} {
+	for _, test := range []struct{ size, payloadPercent, overwriteCount, hourlyCount int }{
+		{4096, 70, 11468, 11468}, {16384, 85, 3481, 3481},
+		// A store of this size copies only 0.5 MB per second, which frees the space for about this rate.
+		{4096, 85, 2000, 4642},
+	} {
 		t.Run(fmt.Sprintf("%d bytes at %d percent", test.size, test.payloadPercent), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				store, ids := fillStore(t, test.size, test.payloadPercent)
 				random, hints := rand.New(rand.NewPCG(1, 2)), StageHints{FullnessLimit: protocol.PutFullnessLimit}
-				// This overwrites as many replicas as the store has, in an hour.
-				refusalCount, interval := 0, time.Hour/time.Duration(len(ids))
-				for _, id := range listIDs(protocol.TransactionID(len(ids)+1), protocol.TransactionID(2*len(ids)), 1) {
+				refusalCount, interval := 0, time.Hour/time.Duration(test.hourlyCount)
+				lastID := protocol.TransactionID(len(ids) + test.overwriteCount)
+				for _, id := range listIDs(protocol.TransactionID(len(ids)+1), lastID, 1) {
 					time.Sleep(interval)
 					if err := <-store.startStageWithHints(id, newPayload(id, test.size), hints); err != nil {
 						requireCode(t, protocol.Code_VOLUME_FULL, err)
@@ -48,8 +52,8 @@ func TestNearlyFullStoreAcceptsOverwrites(t *testing.T) {
 					store.Remove(ids[index : index+1])
 					ids[index] = id
 				}
-				t.Logf("%d of %d refused, %.1f bytes copied per byte overwritten", refusalCount, len(ids),
-					testutil.ToFloat64(store.metrics.compactedBytes)/float64((len(ids)-refusalCount)*test.size))
+				t.Logf("%d of %d refused, %.1f bytes copied per byte overwritten", refusalCount, test.overwriteCount,
+					testutil.ToFloat64(store.metrics.compactedBytes)/float64((test.overwriteCount-refusalCount)*test.size))
 				require.Zero(t, refusalCount)
 				for _, id := range ids {
 					store.requireReplica(id, test.size)
