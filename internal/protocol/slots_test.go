@@ -14,7 +14,9 @@ func TestSlotTableUpdateSplitsAndMergesRanges(t *testing.T) {
 	var initial *protocol.SlotTable
 	require.Equal(t, slot.NewFullSet(), initial.SelectSlots(protocol.SlotPhase.IsWritable))
 
-	sealed := initial.Update(slot.NewRange(10, 19), func(r *protocol.SlotRange) { r.Phase = protocol.SlotPhase_SLOT_SEALED })
+	sealed := initial.Update(slot.NewRange(10, 19), func(r *protocol.SlotRange) {
+		r.Phase = protocol.SlotPhase_SLOT_SEALED
+	})
 	require.Len(t, sealed.Ranges, 3)
 	require.Equal(t, "0-9,20-4095", sealed.SelectSlots(protocol.SlotPhase.IsWritable).String())
 	require.Equal(t, slot.NewFullSet(), sealed.SelectSlots(protocol.SlotPhase.IsReadable))
