@@ -176,9 +176,9 @@ func (f *clusterFlags) withBucket(run func(context.Context, *client.Client, stri
 	})
 }
 
-// withOperator adapts run to cobra, and gives it an administrative client of the selected cluster.
-func (f *clusterFlags) withOperator(
-	run func(ctx context.Context, admin *operator.Client, arguments []string) error,
+// withNetwork adapts run to cobra, and gives it the network of the selected cluster.
+func (f *clusterFlags) withNetwork(
+	run func(ctx context.Context, network rpc.Network, access clusterAccess, arguments []string) error,
 ) runFunction {
 	return func(command *cobra.Command, arguments []string) error {
 		access, err := f.loadAccess()
@@ -189,30 +189,31 @@ func (f *clusterFlags) withOperator(
 		if err != nil {
 			return err
 		}
+		return run(command.Context(), network, access, arguments)
+	}
+}
+
+// withOperator adapts run to cobra, and gives it an administrative client of the configured coordinators.
+func (f *clusterFlags) withOperator(
+	run func(ctx context.Context, admin *operator.Client, arguments []string) error,
+) runFunction {
+	return f.withNetwork(func(ctx context.Context, network rpc.Network, access clusterAccess, arguments []string) error {
 		admin := access.newOperator(network)
 		defer admin.Close()
-		return run(command.Context(), admin, arguments)
-	}
+		return run(ctx, admin, arguments)
+	})
 }
 
 // withAllCells is withOperator for a command that spans the cells.
 func (f *clusterFlags) withAllCells(
 	run func(ctx context.Context, cells *operator.Cells, arguments []string) error,
 ) runFunction {
-	return func(command *cobra.Command, arguments []string) error {
-		access, err := f.loadAccess()
-		if err != nil {
-			return err
-		}
-		network, err := rpc.NewTLSNetwork(access.secret)
-		if err != nil {
-			return err
-		}
+	return f.withNetwork(func(ctx context.Context, network rpc.Network, access clusterAccess, arguments []string) error {
 		cells, err := access.newCells(network)
 		if err != nil {
 			return err
 		}
 		defer cells.Close()
-		return run(command.Context(), cells, arguments)
-	}
+		return run(ctx, cells, arguments)
+	})
 }

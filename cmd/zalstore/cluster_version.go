@@ -24,7 +24,7 @@ raising it. An upgraded cluster keeps its version, and can be rolled back, until
 		Args: cobra.NoArgs,
 	}
 	cluster, output := addClusterFlags(command), console.AddJSONFlag(command)
-	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
+	command.RunE = cluster.withCell(command, func(ctx context.Context, admin *operator.Client, _ []string) error {
 		report, err := admin.GetVersionReport(ctx)
 		if err != nil {
 			return err
@@ -55,7 +55,7 @@ that also works beside older nodes. Repeat the command if it is interrupted.`,
 	confirmation := console.AddYesFlag(command, output)
 	rootKeyFlag := command.Flags().String("root-key-file", "",
 		"`file` with the root key (default root.key beside the cluster secret)")
-	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
+	command.RunE = cluster.withCell(command, func(ctx context.Context, admin *operator.Client, _ []string) error {
 		report, err := admin.GetVersionReport(ctx)
 		if err != nil {
 			return err

@@ -17,9 +17,10 @@ need no restart.`
 // withGroupChange adapts change to cobra, gives it the addresses in the arguments, and then prints the coordinator
 // group.
 func withGroupChange(
-	cluster *clusterFlags, output *console.Printer, change func(context.Context, *operator.Client, []string) error,
+	command *cobra.Command, cluster *clusterFlags, output *console.Printer,
+	change func(context.Context, *operator.Client, []string) error,
 ) runFunction {
-	return cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
+	return cluster.withCell(command, func(ctx context.Context, admin *operator.Client, arguments []string) error {
 		addresses, err := parseCoordinatorAddresses(arguments)
 		if err != nil {
 			return err
@@ -49,7 +50,7 @@ With --non-voting it only serves lookups, and stays out of cluster.json.
 		Args: expectArguments(1, 1),
 	}
 	isNonVoting := command.Flags().Bool("non-voting", false, "add capacity for gets instead of a voter")
-	command.RunE = withGroupChange(cluster, console.AddJSONFlag(command),
+	command.RunE = withGroupChange(command, cluster, console.AddJSONFlag(command),
 		func(ctx context.Context, admin *operator.Client, addresses []string) error {
 			if *isNonVoting {
 				return admin.AddNonVotingCoordinator(ctx, addresses[0], console.Progress.ShowMessage)
@@ -85,7 +86,7 @@ func newRemovalCommand(cluster *clusterFlags, command *cobra.Command) *cobra.Com
 	command.ValidArgsFunction = cluster.completeFromStatus(listCoordinatorAddresses)
 	output := console.AddJSONFlag(command)
 	confirmation := console.AddYesFlag(command, output)
-	command.RunE = withGroupChange(cluster, output,
+	command.RunE = withGroupChange(command, cluster, output,
 		func(ctx context.Context, admin *operator.Client, addresses []string) error {
 			oldAddress, newAddresses := addresses[0], addresses[1:]
 			report, err := admin.GetReport(ctx)
@@ -120,7 +121,7 @@ func newTransferLeadershipCommand(cluster *clusterFlags) *cobra.Command {
 		Args:  expectArguments(0, 1),
 	}
 	command.ValidArgsFunction = cluster.completeFromStatus(listCoordinatorAddresses)
-	command.RunE = withGroupChange(cluster, console.AddJSONFlag(command),
+	command.RunE = withGroupChange(command, cluster, console.AddJSONFlag(command),
 		func(ctx context.Context, admin *operator.Client, addresses []string) error {
 			if len(addresses) == 0 {
 				return admin.TransferLeadership(ctx, "")

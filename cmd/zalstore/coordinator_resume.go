@@ -44,6 +44,6 @@ advanced of their logs, and choose new witnesses.
 		}
 		return err
 	}
-	command.RunE = withGroupChange(cluster, output, resume)
+	command.RunE = withGroupChange(command, cluster, output, resume)
 	return command
 }

@@ -20,8 +20,8 @@ their keys and stay readable. This does not help if the root key has leaked.`,
 		Args: cobra.NoArgs,
 	}
 	cluster, output := addClusterFlags(command), console.AddJSONFlag(command)
-	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
-		generation, err := admin.RotateDataKey(ctx)
+	command.RunE = cluster.withCellList(func(ctx context.Context, cells operator.CellList, _ []string) error {
+		generation, err := cells[0].RotateDataKey(ctx)
 		if err != nil {
 			return err
 		}

@@ -49,7 +49,8 @@ several machines can share a large check.`,
 	prefixPaths := command.Flags().StringArray("prefix", nil, "check the keys in `BUCKET[/PREFIX]`; repeatable")
 	command.Flags().StringArrayVar(&options.Scope.FailureDomains, "orphans-in", nil,
 		"search the volumes of this failure `domain` for orphans; repeatable")
-	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
+	selection := cluster.addCellFlag(command, "check only the cell with this `number`, instead of all")
+	command.RunE = selection.withCells(func(ctx context.Context, _, cells operator.CellList, _ []string) error {
 		for _, path := range *prefixPaths {
 			bucket, keyPrefix := parsePrefixPath(path)
 			options.Scope.Prefixes = append(options.Scope.Prefixes, fsck.Prefix{Bucket: bucket, KeyPrefix: keyPrefix})
@@ -66,7 +67,7 @@ several machines can share a large check.`,
 			defer file.Close()
 			*list = file
 		}
-		result, err := fsck.CheckCluster(ctx, admin, options)
+		result, err := fsck.CheckCells(ctx, cells, options)
 		if err != nil {
 			return err
 		}

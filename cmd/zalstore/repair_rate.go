@@ -21,7 +21,7 @@ func newRepairRateCommand() *cobra.Command {
 		Args: expectArguments(0, 1),
 	}
 	cluster, output := addClusterFlags(command), console.AddJSONFlag(command)
-	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
+	command.RunE = cluster.withCell(command, func(ctx context.Context, admin *operator.Client, arguments []string) error {
 		if len(arguments) == 1 {
 			var rate setting.ByteSize
 			text := strings.TrimSuffix(strings.ToLower(arguments[0]), "/s")

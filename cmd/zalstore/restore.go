@@ -23,6 +23,13 @@ const recoveryInstructions = `Created cluster %s in %s. Next:
   3. When 'zalstore status' shows no volume as down or auditing, run
      'zalstore retained recover >recovered.json' and 'zalstore fsck --lost-keys lost.json'.`
 
+const cellRecoveryInstructions = `Created cluster %s in %s. Next:
+  1. Start this coordinator, and the cell's others on empty data directories.
+  2. Restart every volume of the cell with ZALSTORE_MOVE_TO_CLUSTER=%[1]s.
+  3. Run 'zalstore cell reconcile'. The cell serves nothing until then.
+  4. When 'zalstore status' shows no volume as down or auditing, run 'zalstore retained
+     recover --cell N >recovered.json' and 'zalstore fsck --lost-keys lost.json'.`
+
 func newRestoreCommand() *cobra.Command {
 	return newRecoveryCommand(recovery.RestoreBackup, &cobra.Command{
 		Use:   "restore FILE",
@@ -61,7 +68,17 @@ func newRecoveryCommand(
 	cobra.CheckErr(command.MarkFlagRequired("advertise"))
 
 	command.Args = expectArguments(1, 1)
-	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) (err error) {
+	selection := cluster.addRequiredCellFlag(command)
+	command.RunE = selection.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
+		configured, err := cluster.loadManifest()
+		if err != nil {
+			return err
+		}
+		if len(configured.Cells) == 1 && !selection.flag.Changed {
+			config.Cell = new(uint32(configured.Cells[0].Number))
+		} else if len(configured.Cells) > 0 || selection.number != 0 {
+			config.Cell = &selection.number
+		}
 		if config.Address, err = parseAddress(config.Address); err != nil {
 			return err
 		}
@@ -74,7 +91,11 @@ func newRecoveryCommand(
 		if err != nil {
 			return err
 		}
-		return output.PrintLine(plan, recoveryInstructions, plan.ClusterID, config.DataDirectory)
+		instructions := recoveryInstructions
+		if plan.SuspendedCell != nil {
+			instructions = cellRecoveryInstructions
+		}
+		return output.PrintLine(plan, instructions, plan.ClusterID, config.DataDirectory)
 	})
 	return command
 }

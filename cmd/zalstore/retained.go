@@ -35,7 +35,7 @@ all of it, so use 'zalstore retained recover' to join them.`,
 		Args: cobra.NoArgs,
 	}
 	output := console.AddJSONFlag(command)
-	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
+	command.RunE = cluster.withCell(command, func(ctx context.Context, admin *operator.Client, _ []string) error {
 		summary, err := fsck.ListRetained(ctx, admin, console.Progress.ShowMessage, func(replica fsck.RetainedReplica) error {
 			return output.PrintLine(replica, "%d\t%s\t%d\t%s\t%s", replica.VolumeID, replica.Transaction, replica.Size,
 				cmp.Or(replica.Position, "whole"), console.QuoteIfUnprintable(replica.Bucket+"/"+replica.Key))
@@ -56,7 +56,7 @@ func newRetainedGetCommand(cluster *clusterFlags) *cobra.Command {
 		Example: `  zalstore retained get 4 2.1057 >cat.jpg && zalstore put cat.jpg photos/cat.jpg`,
 		Args:    expectArguments(2, 2),
 	}
-	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
+	command.RunE = cluster.withCell(command, func(ctx context.Context, admin *operator.Client, arguments []string) error {
 		transactionID, err := protocol.ParseTransactionID(arguments[1])
 		if err != nil {
 			return usageError{err}
@@ -81,7 +81,9 @@ func newRetainedReleaseCommand(cluster *clusterFlags) *cobra.Command {
 	confirmation := console.AddYesFlag(command, output)
 	isForced := command.Flags().Bool("force", false,
 		"release even if some volumes cannot be searched completely, or some writes are not recovered")
-	command.RunE = cluster.withRestoredCluster(func(ctx context.Context, restored retained.Cluster, _ []string) error {
+	command.RunE = cluster.withRestoredCluster(command, func(
+		ctx context.Context, restored retained.Cluster, _ []string,
+	) error {
 		summary, err := restored.PreviewRelease(ctx)
 		if err != nil {
 			return err

@@ -31,7 +31,7 @@ A repeated command copies only what is missing, and prints all lines again.`,
 	output := console.AddJSONFlag(command)
 	etagsPath := command.Flags().String("etags", "",
 		"`file` with the bucket, key and etag of large objects as lines of JSON, for those that are unproven")
-	command.RunE = cluster.withRestoredCluster(func(
+	command.RunE = cluster.withRestoredCluster(command, func(
 		ctx context.Context, restored retained.Cluster, _ []string,
 	) (err error) {
 		var expected []retained.Entry
@@ -72,7 +72,7 @@ is refused, because versioning may have been enabled after the backup.`,
 	output := console.AddJSONFlag(command)
 	confirmation := console.AddYesFlag(command, output)
 	isForced := command.Flags().Bool("force", false, "destroy the present content of keys in buckets without versioning")
-	command.RunE = cluster.withRestoredCluster(func(
+	command.RunE = cluster.withRestoredCluster(command, func(
 		ctx context.Context, restored retained.Cluster, arguments []string,
 	) error {
 		entries, err := readEntryList(arguments[0])
@@ -114,13 +114,19 @@ func readEntryList(path string) ([]retained.Entry, error) {
 	return entries, nil
 }
 
-func (f *clusterFlags) withRestoredCluster(run func(context.Context, retained.Cluster, []string) error) runFunction {
-	return func(command *cobra.Command, arguments []string) error {
-		return f.withOperator(func(_ context.Context, admin *operator.Client, _ []string) error {
-			return f.withStore(func(ctx context.Context, store *client.Client, _ []string) error {
-				return run(
-					ctx, retained.Cluster{Admin: admin, Store: store, OnProgress: console.Progress.ShowMessage}, arguments)
-			})(command, arguments)
+// withRestoredCluster adapts run to cobra, and gives it the cell that --cell selects, with the others.
+func (f *clusterFlags) withRestoredCluster(
+	command *cobra.Command, run func(context.Context, retained.Cluster, []string) error,
+) runFunction {
+	selection := f.addRequiredCellFlag(command)
+	return selection.withCells(func(_ context.Context, all, selected operator.CellList, arguments []string) error {
+		if len(selected) > 1 {
+			return newMissingCellError(len(selected))
+		}
+		return f.withStore(func(ctx context.Context, store *client.Client, _ []string) error {
+			return run(ctx, retained.Cluster{
+				Admin: selected[0].Client, Cells: all, Store: store, OnProgress: console.Progress.ShowMessage,
+			}, arguments)
 		})(command, arguments)
-	}
+	})
 }

@@ -38,7 +38,8 @@ ZALSTORE_DATA_DIR. The exceptions are --yes, --recursive, --resync,
 		newWatchCommand(), newMirrorCommand())
 	addCommandGroup(root, "Credentials:", newKeyCommand(), newPasswordCommand(), newSecretCommand())
 	addCommandGroup(root, "Operations:", newStatusCommand(), newStatCommand(), newFsckCommand(),
-		newRepairRateCommand(), newClusterVersionCommand(), newRotateDataKeyCommand(), newBenchCommand(), newVersionCommand())
+		newCellCommand(), newRepairRateCommand(), newClusterVersionCommand(), newRotateDataKeyCommand(),
+		newBenchCommand(), newVersionCommand())
 	addCommandGroup(root, "Recovery:", newBackupCommand(), newRestoreCommand(), newRecoverCommand(), newRetainedCommand(),
 		newDumpCommand())
 	return root

@@ -24,12 +24,12 @@ replaced disk. The content as a whole is readable, unreachable or lost.`,
 	cluster, output := addClusterFlags(command), console.AddJSONFlag(command)
 	var versionID client.VersionID
 	addVersionIDFlag(command, &versionID, "show this version instead of the current one")
-	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
+	command.RunE = cluster.withCellList(func(ctx context.Context, cells operator.CellList, arguments []string) error {
 		bucket, key, err := parseObjectPath(arguments[0])
 		if err != nil {
 			return err
 		}
-		report, err := fsck.InspectVersion(ctx, admin, bucket, key, string(versionID))
+		report, err := fsck.InspectInOwner(ctx, cells, cells[0].Client, bucket, key, string(versionID))
 		if err != nil {
 			return err
 		}

@@ -30,20 +30,30 @@ With several cells, it adds them up, and checks that each slot has one owner.`,
 	}
 	cluster, output := addClusterFlags(command), console.AddJSONFlag(command)
 	timeout := command.Flags().Duration("wait", 0, "wait this long for the cluster to be healthy, and fail if it is not")
-	command.RunE = cluster.withAllCells(func(ctx context.Context, cells *operator.Cells, _ []string) error {
+	selection := cluster.addCellFlag(command, "show only the cell with this `number`")
+	printReport := func(ctx context.Context, probe func(context.Context) (*health.Report, error)) (err error) {
 		var report *health.Report
-		var err error
 		if *timeout > 0 {
 			ctx, cancel := context.WithTimeoutCause(ctx, *timeout, fmt.Errorf("cluster is not healthy after %v", *timeout))
 			defer cancel()
-			report, err = operator.WaitForHealth(ctx, cells.ProbeAllCells, console.Progress.ShowMessage)
+			report, err = operator.WaitForHealth(ctx, probe, console.Progress.ShowMessage)
 		} else {
-			report, err = cells.ProbeAllCells(ctx)
+			report, err = probe(ctx)
 		}
 		if err != nil {
 			return err
 		}
 		return cmp.Or(output.PrintResult(report, report.WriteText), report.GetError())
-	})
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if selection.flag.Changed {
+			return selection.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
+				return printReport(ctx, admin.ProbeCluster)
+			})(command, arguments)
+		}
+		return cluster.withAllCells(func(ctx context.Context, cells *operator.Cells, _ []string) error {
+			return printReport(ctx, cells.ProbeAllCells)
+		})(command, arguments)
+	}
 	return command
 }

@@ -18,7 +18,7 @@ import (
 func newVolumeListCommand(cluster *clusterFlags) *cobra.Command {
 	command := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the volumes", Args: cobra.NoArgs}
 	output, groups := console.AddJSONFlag(command), addVolumeGroupFlags(command)
-	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
+	command.RunE = cluster.withCell(command, func(ctx context.Context, admin *operator.Client, _ []string) error {
 		report, err := admin.ProbeCluster(ctx)
 		if err == nil && !groups.IsEmpty() {
 			report.Volumes, err = groups.Filter(report.Volumes)
@@ -50,7 +50,7 @@ committed. The drain continues if this command is interrupted.`,
 	isForced := command.Flags().Bool("force", false, "start even if the other volumes lack the space to finish it")
 	command.MarkFlagsMutuallyExclusive("detach", "cancel")
 	command.MarkFlagsMutuallyExclusive("force", "cancel")
-	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, references []string) error {
+	command.RunE = cluster.withCell(command, func(ctx context.Context, admin *operator.Client, references []string) error {
 		// Lost volumes are included, because only a drain starts their repair in a mass outage.
 		volumes, err := admin.SelectVolumes(ctx, references, false, *groups, func(health.VolumeReport) bool { return true })
 		if err != nil {
@@ -94,7 +94,7 @@ func newVolumeRemoveCommand(cluster *clusterFlags) *cobra.Command {
 	command.ValidArgsFunction = cluster.completeFromStatus(listVolumeNames)
 	output := console.AddJSONFlag(command)
 	confirmation := console.AddYesFlag(command, output)
-	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, references []string) error {
+	command.RunE = cluster.withCell(command, func(ctx context.Context, admin *operator.Client, references []string) error {
 		volumes, err := admin.SelectVolumes(ctx, references, true, *groups, func(health.VolumeReport) bool { return true })
 		if err != nil {
 			return err

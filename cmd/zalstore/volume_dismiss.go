@@ -23,7 +23,7 @@ nothing: all volumes retain their replicas until 'zalstore retained release'.`,
 	}
 	output := console.AddJSONFlag(command)
 	confirmation := console.AddYesFlag(command, output)
-	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
+	command.RunE = cluster.withCell(command, func(ctx context.Context, admin *operator.Client, _ []string) error {
 		report, err := admin.GetReport(ctx)
 		if err != nil {
 			return err
@@ -47,6 +47,10 @@ nothing: all volumes retain their replicas until 'zalstore retained release'.`,
 		}
 		if err := admin.DismissVolumes(ctx, volumes); err != nil {
 			return err
+		}
+		if view, _ := admin.Router.FetchLeaderView(ctx); view.GetCellList() != nil {
+			return output.PrintLine(volumes, "Dismissed %s. Cell %d serves nothing until 'zalstore cell reconcile' has run",
+				count, view.Cell)
 		}
 		return output.PrintLine(volumes, "Dismissed %s", count)
 	})

@@ -51,7 +51,7 @@ and those already in maintenance, and refuses if not. It stops no volume.`,
 		}
 		return checkVolumeSelection(references, groups)
 	}
-	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, references []string) error {
+	command.RunE = cluster.withCell(command, func(ctx context.Context, admin *operator.Client, references []string) error {
 		volumes, err := admin.SelectMaintenanceVolumes(ctx, references, *groups, *isEnd)
 		if err != nil {
 			return err

@@ -1208,6 +1208,60 @@ func (x *SlotOwner) GetSlots() []byte {
 	return nil
 }
 
+// BeginDrop lets the leader remove the rows of slots, which must be released at epoch.
+type BeginDrop struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded slot.Set.
+	Slots         []byte `protobuf:"bytes,1,opt,name=slots,proto3" json:"slots,omitempty"`
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginDrop) Reset() {
+	*x = BeginDrop{}
+	mi := &file_internal_protocol_cells_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginDrop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginDrop) ProtoMessage() {}
+
+func (x *BeginDrop) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cells_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginDrop.ProtoReflect.Descriptor instead.
+func (*BeginDrop) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *BeginDrop) GetSlots() []byte {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+func (x *BeginDrop) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type CellReportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Requests CellReport.has_bucket_rows.
@@ -1221,7 +1275,7 @@ type CellReportRequest struct {
 
 func (x *CellReportRequest) Reset() {
 	*x = CellReportRequest{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[19]
+	mi := &file_internal_protocol_cells_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1287,7 @@ func (x *CellReportRequest) String() string {
 func (*CellReportRequest) ProtoMessage() {}
 
 func (x *CellReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[19]
+	mi := &file_internal_protocol_cells_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1300,7 @@ func (x *CellReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReportRequest.ProtoReflect.Descriptor instead.
 func (*CellReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CellReportRequest) GetBucket() string {
@@ -1286,14 +1340,15 @@ type CellReport struct {
 	EarliestUnixMs  int64  `protobuf:"varint,8,opt,name=earliest_unix_ms,json=earliestUnixMs,proto3" json:"earliest_unix_ms,omitempty"`
 	LastPlaintextId uint64 `protobuf:"varint,9,opt,name=last_plaintext_id,json=lastPlaintextId,proto3" json:"last_plaintext_id,omitempty"`
 	// A recorded backup contains the entry CellState.list_index.
-	IsListBackedUp bool `protobuf:"varint,10,opt,name=is_list_backed_up,json=isListBackedUp,proto3" json:"is_list_backed_up,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	IsListBackedUp  bool   `protobuf:"varint,10,opt,name=is_list_backed_up,json=isListBackedUp,proto3" json:"is_list_backed_up,omitempty"`
+	LastBackupIndex uint64 `protobuf:"varint,11,opt,name=last_backup_index,json=lastBackupIndex,proto3" json:"last_backup_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[20]
+	mi := &file_internal_protocol_cells_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1360,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[20]
+	mi := &file_internal_protocol_cells_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1373,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CellReport) GetState() *CellState {
@@ -1389,6 +1444,13 @@ func (x *CellReport) GetIsListBackedUp() bool {
 		return x.IsListBackedUp
 	}
 	return false
+}
+
+func (x *CellReport) GetLastBackupIndex() uint64 {
+	if x != nil {
+		return x.LastBackupIndex
+	}
+	return 0
 }
 
 var File_internal_protocol_cells_proto protoreflect.FileDescriptor
@@ -1481,11 +1543,14 @@ const file_internal_protocol_cells_proto_rawDesc = "" +
 	"\vhas_no_rows\x18\t \x01(\bR\thasNoRows\"5\n" +
 	"\tSlotOwner\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
-	"\x05slots\x18\x02 \x01(\fR\x05slots\"\x8f\x01\n" +
+	"\x05slots\x18\x02 \x01(\fR\x05slots\"7\n" +
+	"\tBeginDrop\x12\x14\n" +
+	"\x05slots\x18\x01 \x01(\fR\x05slots\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x8f\x01\n" +
 	"\x11CellReportRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x120\n" +
 	"\x14includes_revoked_ids\x18\x02 \x01(\bR\x12includesRevokedIds\x120\n" +
-	"\x14known_revoked_digest\x18\x03 \x01(\x06R\x12knownRevokedDigest\"\xb9\x03\n" +
+	"\x14known_revoked_digest\x18\x03 \x01(\x06R\x12knownRevokedDigest\"\xe5\x03\n" +
 	"\n" +
 	"CellReport\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.zalstore.v1.CellStateR\x05state\x12/\n" +
@@ -1500,7 +1565,8 @@ const file_internal_protocol_cells_proto_rawDesc = "" +
 	"\x10earliest_unix_ms\x18\b \x01(\x03R\x0eearliestUnixMs\x12*\n" +
 	"\x11last_plaintext_id\x18\t \x01(\x04R\x0flastPlaintextId\x12)\n" +
 	"\x11is_list_backed_up\x18\n" +
-	" \x01(\bR\x0eisListBackedUpB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	" \x01(\bR\x0eisListBackedUp\x12*\n" +
+	"\x11last_backup_index\x18\v \x01(\x04R\x0flastBackupIndexB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_cells_proto_rawDescOnce sync.Once
@@ -1514,7 +1580,7 @@ func file_internal_protocol_cells_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_cells_proto_rawDescData
 }
 
-var file_internal_protocol_cells_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_protocol_cells_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_protocol_cells_proto_goTypes = []any{
 	(*CellRecord)(nil),          // 0: zalstore.v1.CellRecord
 	(*CellList)(nil),            // 1: zalstore.v1.CellList
@@ -1535,9 +1601,10 @@ var file_internal_protocol_cells_proto_goTypes = []any{
 	(*PurgeBucket)(nil),         // 16: zalstore.v1.PurgeBucket
 	(*ResumeSlots)(nil),         // 17: zalstore.v1.ResumeSlots
 	(*SlotOwner)(nil),           // 18: zalstore.v1.SlotOwner
-	(*CellReportRequest)(nil),   // 19: zalstore.v1.CellReportRequest
-	(*CellReport)(nil),          // 20: zalstore.v1.CellReport
-	(*SlotTable)(nil),           // 21: zalstore.v1.SlotTable
+	(*BeginDrop)(nil),           // 19: zalstore.v1.BeginDrop
+	(*CellReportRequest)(nil),   // 20: zalstore.v1.CellReportRequest
+	(*CellReport)(nil),          // 21: zalstore.v1.CellReport
+	(*SlotTable)(nil),           // 22: zalstore.v1.SlotTable
 }
 var file_internal_protocol_cells_proto_depIdxs = []int32{
 	0,  // 0: zalstore.v1.CellList.cells:type_name -> zalstore.v1.CellRecord
@@ -1554,7 +1621,7 @@ var file_internal_protocol_cells_proto_depIdxs = []int32{
 	18, // 11: zalstore.v1.ResumeSlots.owners:type_name -> zalstore.v1.SlotOwner
 	2,  // 12: zalstore.v1.CellReport.state:type_name -> zalstore.v1.CellState
 	0,  // 13: zalstore.v1.CellReport.record:type_name -> zalstore.v1.CellRecord
-	21, // 14: zalstore.v1.CellReport.slot_table:type_name -> zalstore.v1.SlotTable
+	22, // 14: zalstore.v1.CellReport.slot_table:type_name -> zalstore.v1.SlotTable
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -1574,7 +1641,7 @@ func file_internal_protocol_cells_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_cells_proto_rawDesc), len(file_internal_protocol_cells_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -114,6 +114,7 @@ type Command struct {
 	//	*Command_ReplaceSettings
 	//	*Command_PurgeBucket
 	//	*Command_ResumeSlots
+	//	*Command_BeginDrop
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -516,6 +517,15 @@ func (x *Command) GetResumeSlots() *ResumeSlots {
 	return nil
 }
 
+func (x *Command) GetBeginDrop() *BeginDrop {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_BeginDrop); ok {
+			return x.BeginDrop
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -680,6 +690,10 @@ type Command_ResumeSlots struct {
 	ResumeSlots *ResumeSlots `protobuf:"bytes,150,opt,name=resume_slots,json=resumeSlots,proto3,oneof"`
 }
 
+type Command_BeginDrop struct {
+	BeginDrop *BeginDrop `protobuf:"bytes,151,opt,name=begin_drop,json=beginDrop,proto3,oneof"`
+}
+
 func (*Command_Prepare) isCommand_Operation() {}
 
 func (*Command_Commit) isCommand_Operation() {}
@@ -759,6 +773,8 @@ func (*Command_ReplaceSettings) isCommand_Operation() {}
 func (*Command_PurgeBucket) isCommand_Operation() {}
 
 func (*Command_ResumeSlots) isCommand_Operation() {}
+
+func (*Command_BeginDrop) isCommand_Operation() {}
 
 // ChunkWrite describes a client's write of one chunk.
 type ChunkWrite struct {
@@ -2187,7 +2203,7 @@ var File_internal_protocol_commands_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/cells.proto\x1a\"internal/protocol/encryption.proto\x1a!internal/protocol/lifecycle.proto\x1a\x1dinternal/protocol/moves.proto\x1a!internal/protocol/mutations.proto\x1a\x1finternal/protocol/stripes.proto\x1a\x1dinternal/protocol/types.proto\"\x8c\x15\n" +
+	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/cells.proto\x1a\"internal/protocol/encryption.proto\x1a!internal/protocol/lifecycle.proto\x1a\x1dinternal/protocol/moves.proto\x1a!internal/protocol/mutations.proto\x1a\x1finternal/protocol/stripes.proto\x1a\x1dinternal/protocol/types.proto\"\xc6\x15\n" +
 	"\aCommand\x120\n" +
 	"\aprepare\x18\x01 \x01(\v2\x14.zalstore.v1.PrepareH\x00R\aprepare\x12-\n" +
 	"\x06commit\x18\x02 \x01(\v2\x13.zalstore.v1.CommitH\x00R\x06commit\x12*\n" +
@@ -2234,7 +2250,9 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"fenceMoves\x12J\n" +
 	"\x10replace_settings\x18\x94\x01 \x01(\v2\x1c.zalstore.v1.ReplaceSettingsH\x00R\x0freplaceSettings\x12>\n" +
 	"\fpurge_bucket\x18\x95\x01 \x01(\v2\x18.zalstore.v1.PurgeBucketH\x00R\vpurgeBucket\x12>\n" +
-	"\fresume_slots\x18\x96\x01 \x01(\v2\x18.zalstore.v1.ResumeSlotsH\x00R\vresumeSlotsB\v\n" +
+	"\fresume_slots\x18\x96\x01 \x01(\v2\x18.zalstore.v1.ResumeSlotsH\x00R\vresumeSlots\x128\n" +
+	"\n" +
+	"begin_drop\x18\x97\x01 \x01(\v2\x16.zalstore.v1.BeginDropH\x00R\tbeginDropB\v\n" +
 	"\toperation\"\xd6\x03\n" +
 	"\n" +
 	"ChunkWrite\x12.\n" +
@@ -2415,20 +2433,21 @@ var file_internal_protocol_commands_proto_goTypes = []any{
 	(*ReplaceSettings)(nil),      // 42: zalstore.v1.ReplaceSettings
 	(*PurgeBucket)(nil),          // 43: zalstore.v1.PurgeBucket
 	(*ResumeSlots)(nil),          // 44: zalstore.v1.ResumeSlots
-	(*Request)(nil),              // 45: zalstore.v1.Request
-	(*Owner)(nil),                // 46: zalstore.v1.Owner
-	(*Header)(nil),               // 47: zalstore.v1.Header
-	(*Condition)(nil),            // 48: zalstore.v1.Condition
-	(*Digests)(nil),              // 49: zalstore.v1.Digests
-	(*ImportedChunk)(nil),        // 50: zalstore.v1.ImportedChunk
-	(*Replica)(nil),              // 51: zalstore.v1.Replica
-	(*Conversion)(nil),           // 52: zalstore.v1.Conversion
-	(*Vote)(nil),                 // 53: zalstore.v1.Vote
-	(*StripeVerification)(nil),   // 54: zalstore.v1.StripeVerification
-	(*DirectoryLocation)(nil),    // 55: zalstore.v1.DirectoryLocation
-	(VolumeState)(0),             // 56: zalstore.v1.VolumeState
-	(*OwnedReplica)(nil),         // 57: zalstore.v1.OwnedReplica
-	(*Mark)(nil),                 // 58: zalstore.v1.Mark
+	(*BeginDrop)(nil),            // 45: zalstore.v1.BeginDrop
+	(*Request)(nil),              // 46: zalstore.v1.Request
+	(*Owner)(nil),                // 47: zalstore.v1.Owner
+	(*Header)(nil),               // 48: zalstore.v1.Header
+	(*Condition)(nil),            // 49: zalstore.v1.Condition
+	(*Digests)(nil),              // 50: zalstore.v1.Digests
+	(*ImportedChunk)(nil),        // 51: zalstore.v1.ImportedChunk
+	(*Replica)(nil),              // 52: zalstore.v1.Replica
+	(*Conversion)(nil),           // 53: zalstore.v1.Conversion
+	(*Vote)(nil),                 // 54: zalstore.v1.Vote
+	(*StripeVerification)(nil),   // 55: zalstore.v1.StripeVerification
+	(*DirectoryLocation)(nil),    // 56: zalstore.v1.DirectoryLocation
+	(VolumeState)(0),             // 57: zalstore.v1.VolumeState
+	(*OwnedReplica)(nil),         // 58: zalstore.v1.OwnedReplica
+	(*Mark)(nil),                 // 59: zalstore.v1.Mark
 }
 var file_internal_protocol_commands_proto_depIdxs = []int32{
 	3,  // 0: zalstore.v1.Command.prepare:type_name -> zalstore.v1.Prepare
@@ -2471,32 +2490,33 @@ var file_internal_protocol_commands_proto_depIdxs = []int32{
 	42, // 37: zalstore.v1.Command.replace_settings:type_name -> zalstore.v1.ReplaceSettings
 	43, // 38: zalstore.v1.Command.purge_bucket:type_name -> zalstore.v1.PurgeBucket
 	44, // 39: zalstore.v1.Command.resume_slots:type_name -> zalstore.v1.ResumeSlots
-	45, // 40: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
-	46, // 41: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
-	47, // 42: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
-	48, // 43: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
-	49, // 44: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
-	50, // 45: zalstore.v1.ChunkWrite.import:type_name -> zalstore.v1.ImportedChunk
-	2,  // 46: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
-	51, // 47: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
-	52, // 48: zalstore.v1.Prepare.conversion:type_name -> zalstore.v1.Conversion
-	53, // 49: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
-	45, // 50: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
-	54, // 51: zalstore.v1.Commit.verification:type_name -> zalstore.v1.StripeVerification
-	55, // 52: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
-	56, // 53: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
-	57, // 54: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
-	58, // 55: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
-	58, // 56: zalstore.v1.RecordBackup.mark:type_name -> zalstore.v1.Mark
-	0,  // 57: zalstore.v1.ScanProgress.scan:type_name -> zalstore.v1.Scan
-	20, // 58: zalstore.v1.ScanProgress.cursor:type_name -> zalstore.v1.ScanPosition
-	21, // 59: zalstore.v1.ScanProgress.jobs:type_name -> zalstore.v1.ScanJobProgress
-	20, // 60: zalstore.v1.ScanJobProgress.end:type_name -> zalstore.v1.ScanPosition
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	45, // 40: zalstore.v1.Command.begin_drop:type_name -> zalstore.v1.BeginDrop
+	46, // 41: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
+	47, // 42: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
+	48, // 43: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
+	49, // 44: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
+	50, // 45: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
+	51, // 46: zalstore.v1.ChunkWrite.import:type_name -> zalstore.v1.ImportedChunk
+	2,  // 47: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
+	52, // 48: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
+	53, // 49: zalstore.v1.Prepare.conversion:type_name -> zalstore.v1.Conversion
+	54, // 50: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
+	46, // 51: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
+	55, // 52: zalstore.v1.Commit.verification:type_name -> zalstore.v1.StripeVerification
+	56, // 53: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
+	57, // 54: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
+	58, // 55: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
+	59, // 56: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
+	59, // 57: zalstore.v1.RecordBackup.mark:type_name -> zalstore.v1.Mark
+	0,  // 58: zalstore.v1.ScanProgress.scan:type_name -> zalstore.v1.Scan
+	20, // 59: zalstore.v1.ScanProgress.cursor:type_name -> zalstore.v1.ScanPosition
+	21, // 60: zalstore.v1.ScanProgress.jobs:type_name -> zalstore.v1.ScanJobProgress
+	20, // 61: zalstore.v1.ScanJobProgress.end:type_name -> zalstore.v1.ScanPosition
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_commands_proto_init() }
@@ -2552,6 +2572,7 @@ func file_internal_protocol_commands_proto_init() {
 		(*Command_ReplaceSettings)(nil),
 		(*Command_PurgeBucket)(nil),
 		(*Command_ResumeSlots)(nil),
+		(*Command_BeginDrop)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -400,6 +400,15 @@ func (m *Command_ResumeSlots) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_BeginDrop) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_BeginDrop)(nil)
+	}
+	r := new(Command_BeginDrop)
+	r.BeginDrop = m.BeginDrop.CloneVT()
+	return r
+}
+
 func (m *ChunkWrite) CloneVT() *ChunkWrite {
 	if m == nil {
 		return (*ChunkWrite)(nil)
@@ -1897,6 +1906,31 @@ func (this *Command_ResumeSlots) EqualVT(thatIface isCommand_Operation) bool {
 		}
 		if q == nil {
 			q = &ResumeSlots{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_BeginDrop) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_BeginDrop)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.BeginDrop, that.BeginDrop; p != q {
+		if p == nil {
+			p = &BeginDrop{}
+		}
+		if q == nil {
+			q = &BeginDrop{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -3403,6 +3437,27 @@ func (m *Command_ResumeSlots) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_BeginDrop) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_BeginDrop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.BeginDrop != nil {
+		size, err := m.BeginDrop.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xba
 	}
 	return len(dAtA) - i, nil
 }
@@ -5196,6 +5251,18 @@ func (m *Command_ResumeSlots) SizeVT() (n int) {
 	_ = l
 	if m.ResumeSlots != nil {
 		l = m.ResumeSlots.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_BeginDrop) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.BeginDrop != nil {
+		l = m.BeginDrop.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -7362,6 +7429,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &Command_ResumeSlots{ResumeSlots: v}
+			}
+			iNdEx = postIndex
+		case 151:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeginDrop", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_BeginDrop); ok {
+				if err := oneof.BeginDrop.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &BeginDrop{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_BeginDrop{BeginDrop: v}
 			}
 			iNdEx = postIndex
 		default:

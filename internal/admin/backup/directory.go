@@ -1,13 +1,17 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/base/disk"
@@ -28,12 +32,37 @@ type Directory struct {
 	KeptCount int
 }
 
+// Prepare creates the directory if it does not exist, and fails unless it is writable.
+func (d Directory) Prepare() error {
+	if err := cmp.Or(disk.CreateDirectory(disk.OS, d.Path), unix.Access(d.Path, unix.W_OK)); err != nil {
+		return fmt.Errorf("use %s for backups: %w", d.Path, err)
+	}
+	return nil
+}
+
+// CreateForCells is CreateInDirectory for each of cells, even after one has failed. It returns the summaries of those
+// that have succeeded.
+func CreateForCells(
+	ctx context.Context, cells operator.CellList, directory Directory, onProgress operator.ProgressFunc,
+) (summaries []*Summary, failures error) {
+	for _, cell := range cells {
+		summary, err := CreateInDirectory(ctx, cell.Client, cell.Number, directory, onProgress)
+		if summary != nil {
+			summaries = append(summaries, summary)
+		}
+		if err != nil {
+			failures = errors.Join(failures, fmt.Errorf("cell %d: %w", cell.Number, err))
+		}
+	}
+	return summaries, failures
+}
+
 // CreateInDirectory is Create for a new file in directory. It then removes the cell's surplus backups.
 func CreateInDirectory(
 	ctx context.Context, admin *operator.Client, cell uint32, directory Directory, onProgress operator.ProgressFunc,
 ) (*Summary, error) {
-	if err := disk.CreateDirectory(disk.OS, directory.Path); err != nil {
-		return nil, fmt.Errorf("create the backup directory: %w", err)
+	if err := directory.Prepare(); err != nil {
+		return nil, err
 	}
 	status, err := admin.GetLeaderStatus(ctx)
 	if err != nil {

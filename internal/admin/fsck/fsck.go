@@ -15,6 +15,7 @@ import (
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/slot"
 )
 
 const (
@@ -57,26 +58,37 @@ func newChecker(admin *operator.Client, options Options) *checker {
 	}
 }
 
-// CheckCluster checks every version that exists throughout the call, and every volume, within options.Scope. An error
+// CheckCluster checks every version that exists throughout the call, and every volume, within options.Scope. Of
+// a cell, it checks only the keys that the cell owns. An error
 // means that the check is incomplete.
 func CheckCluster(ctx context.Context, admin *operator.Client, options Options) (*Result, error) {
-	c := newChecker(admin, options)
-	prefixes, err := options.Scope.selectPrefixes(ctx, admin)
-	if err != nil {
+	if err := options.Scope.validateFailureDomains(ctx, operator.Cell{Client: admin}); err != nil {
 		return nil, err
 	}
-	if err := options.Scope.validateFailureDomains(ctx, admin); err != nil {
+	return newChecker(admin, options).checkScope(ctx)
+}
+
+func (c *checker) checkScope(ctx context.Context) (*Result, error) {
+	prefixes, err := c.options.Scope.selectPrefixes(ctx, c.admin)
+	if err != nil {
 		return nil, err
 	}
 	if err := c.checkPrefixes(ctx, prefixes); err != nil {
 		return nil, err
+	}
+	if !c.result.SkippedSlots.IsEmpty() {
+		copiedSlots, err := findCopiedSlots(ctx, c.admin)
+		if err != nil {
+			return nil, err
+		}
+		c.result.CopiedSlotCount = copiedSlots.Len()
 	}
 	volumes, err := c.listVolumes(ctx)
 	if err != nil {
 		return nil, err
 	}
 	err = visitVolumes(ctx, volumes, func(ctx context.Context, volume *volumeHandle) error {
-		if !options.Scope.selectsVolume(volume) {
+		if !c.options.Scope.selectsVolume(volume) {
 			return nil
 		}
 		return c.scanVolume(ctx, volume)
@@ -98,7 +110,9 @@ func (c *checker) checkPrefixes(ctx context.Context, prefixes []Prefix) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(pageConcurrency)
 	for _, prefix := range prefixes {
-		err := c.listEntries(ctx, prefix, func(entries []*protocol.InventoryEntry) {
+		err := c.listEntries(ctx, prefix, func(entries []*protocol.InventoryEntry, readableSlots slot.Set) {
+			c.updateResult(func(result *Result) { result.SkippedSlots = result.SkippedSlots.Union(readableSlots.Complement()) })
+			entries = slices.DeleteFunc(entries, c.options.Scope.omitsEntry)
 			group.Go(func() error { return c.checkEntries(ctx, entries) })
 		})
 		if err != nil {

@@ -3,15 +3,19 @@ package fsck
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/slot"
 )
 
 // maxEntryBytes is about 1,000 chunks. An object can have more chunks than one message holds.
 const maxEntryBytes = 64 << 10
 
 // listEntries calls visit with each page of the inventory of prefix.
-func (i *inspector) listEntries(ctx context.Context, prefix Prefix, visit func([]*protocol.InventoryEntry)) error {
+func (i *inspector) listEntries(
+	ctx context.Context, prefix Prefix, visit func(entries []*protocol.InventoryEntry, readableSlots slot.Set),
+) error {
 	request := &protocol.ListInventoryRequest{
 		Bucket: prefix.Bucket, Prefix: prefix.KeyPrefix, MaxEntryBytes: maxEntryBytes,
 	}
@@ -20,10 +24,11 @@ func (i *inspector) listEntries(ctx context.Context, prefix Prefix, visit func([
 		if err != nil {
 			return err
 		}
-		if err := i.completeEntries(ctx, page.Entries); err != nil {
+		readableSlots, err := protocol.DecodeReadableSlots(page.UnreadableSlots)
+		if err = cmp.Or(err, i.completeEntries(ctx, page.Entries)); err != nil {
 			return err
 		}
-		visit(page.Entries)
+		visit(slices.Clone(page.Entries), readableSlots)
 		if !page.IsTruncated {
 			return nil
 		}

@@ -23,6 +23,10 @@ const sweepPollInterval = 500 * time.Millisecond
 // after the backup, the restored metadata names their freed originals, and calls the copies dead.
 func (s *RetainedSummary) CheckRelease(isForced bool) error {
 	switch {
+	case !s.copiedSlots.IsEmpty():
+		// The rows of a copy are not checked, and a further reconciliation could make them the owner's.
+		return fmt.Errorf("nothing was erased: the cell has copies of the slots %v; run 'zalstore cell drop' first",
+			s.copiedSlots)
 	case s.UnreadableChunkCount > 0:
 		return fmt.Errorf("nothing was erased: the retained replicas may be the only copies of %s with no readable "+
 			"replica; start their volumes, or else reinstate, put again or delete the keys and versions that "+

@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/slot"
 )
 
 const maxListedProblems = 1000
@@ -37,9 +38,11 @@ const (
 
 // Problem is one finding.
 type Problem struct {
-	Kind   ProblemKind `json:"kind"`
-	Bucket string      `json:"bucket,omitempty"`
-	Key    string      `json:"key,omitempty"`
+	Kind ProblemKind `json:"kind"`
+	// Cell is nil unless several cells were checked.
+	Cell   *uint32 `json:"cell,omitempty"`
+	Bucket string  `json:"bucket,omitempty"`
+	Key    string  `json:"key,omitempty"`
 	Version
 	// UploadID is set if the problem is in a part of an open multipart upload.
 	UploadID string `json:"upload_id,omitempty"`
@@ -76,6 +79,10 @@ type Result struct {
 	// LostChunkCount the number of those that are lost. Both include the parts of open uploads.
 	UnreadableChunkCount int `json:"unreadable_chunk_count"`
 	LostChunkCount       int `json:"lost_chunk_count"`
+	// CopiedSlotCount is the number of slots of which a cell has rows without owning them. Those rows are not checked.
+	CopiedSlotCount int `json:"copied_slot_count,omitempty"`
+	// SkippedSlots holds the slots that the cell has not owned throughout the check.
+	SkippedSlots slot.Set `json:"-"`
 	// SharedDomainCount is the number of chunks with ProblemSharedDomain.
 	SharedDomainCount int `json:"shared_domain_count"`
 	ProblemCount      int `json:"problem_count"`
@@ -87,7 +94,7 @@ type Result struct {
 }
 
 func (r *Result) addProblem(problem Problem) {
-	if r.ProblemCount++; r.ProblemCount <= maxListedProblems {
+	if r.ProblemCount++; len(r.Problems) < maxListedProblems {
 		r.Problems = append(r.Problems, problem)
 	}
 }
@@ -204,6 +211,9 @@ func (r *Result) WriteText(table io.Writer) {
 		if problem.VersionID != "" {
 			object += " version " + problem.formatVersion()
 		}
+		if problem.Cell != nil {
+			problem.Detail = fmt.Sprintf("cell %d: %s", *problem.Cell, problem.Detail)
+		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", problem.Kind, problem.Volume, object, problem.Detail)
 	}
 	if omittedCount := r.ProblemCount - len(r.Problems); omittedCount > 0 {
@@ -234,6 +244,9 @@ func (r *Result) WriteText(table io.Writer) {
 	if r.RetainedReplicaCount > 0 {
 		fmt.Fprintf(table, "Replicas retained since a restore: %d ('zalstore retained list' lists them)\n",
 			r.RetainedReplicaCount)
+	}
+	if r.CopiedSlotCount > 0 {
+		fmt.Fprintf(table, "Copies of slots in other cells than their owner, which were not checked: %d\n", r.CopiedSlotCount)
 	}
 	if r.OpenPartCount > 0 {
 		fmt.Fprintf(table, "Parts of open uploads checked: %d\n", r.OpenPartCount)

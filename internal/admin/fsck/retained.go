@@ -11,6 +11,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/slot"
 )
 
 // RetainedReplica is an orphan that a volume keeps because it predates a restore. Its JSON form is a line of
@@ -48,6 +49,8 @@ type RetainedSummary struct {
 	// UnreadableRecordCount is the number of completion records without a readable replica.
 	UnreadableRecordCount int `json:"unreadable_record_count"`
 
+	// copiedSlots are those of which the cell has rows without owning them.
+	copiedSlots slot.Set
 	// volumes are all of the cluster's at the time of the search.
 	volumes []*volumeHandle
 	// deadIDs omits the replicas that their deletion queue will erase.
@@ -102,6 +105,11 @@ func ListRetained(
 	}
 	for _, step := range []func(context.Context, *volumeHandle) error{s.searchVolume, s.identifyUnreadable} {
 		if err := visitVolumes(ctx, volumes, ignoreVolumeFailure(step)); err != nil {
+			return nil, err
+		}
+	}
+	if len(summary.VolumeIDs) > 0 {
+		if summary.copiedSlots, err = findCopiedSlots(ctx, admin); err != nil {
 			return nil, err
 		}
 	}

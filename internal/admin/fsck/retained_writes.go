@@ -24,7 +24,7 @@ type RetainedWrite struct {
 	// Owner is nil if no replica has a readable footer.
 	Owner     *protocol.Owner
 	VolumeIDs []protocol.VolumeID
-	// HasUnreferencedReplica means that no owner row names some of the replicas.
+	// HasUnreferencedReplica means that no owner row names some of the replicas, or only a row of a copy.
 	HasUnreferencedReplica bool
 }
 
@@ -33,6 +33,8 @@ type ReplicaReader struct {
 	volumeSet
 	keys   *keyring.Keyring
 	bounds RetentionBounds
+	// Cells, which the caller may set, holds every cell, so that a key of another one can be looked up.
+	Cells operator.CellList
 }
 
 // NewReplicaReader returns a reader that calls a volume no more once it has failed to answer.
@@ -66,6 +68,10 @@ func (r *ReplicaReader) ScanRetainedWrites(
 	if err != nil {
 		return nil, err
 	}
+	copiedSlots, err := findCopiedSlots(ctx, r.admin)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var readers sync.WaitGroup
 	defer readers.Wait()
@@ -82,6 +88,11 @@ func (r *ReplicaReader) ScanRetainedWrites(
 		}
 	}
 	for batch := mergePages(streams); len(batch) > 0; batch = mergePages(streams) {
+		for index, write := range batch {
+			if write.Owner != nil && copiedSlots.ContainsKey(write.Owner.Bucket, write.Owner.Key) {
+				batch[index].HasUnreferencedReplica = true
+			}
+		}
 		if err := visit(batch); err != nil {
 			return nil, err
 		}
@@ -231,39 +242,4 @@ func (r *ReplicaReader) readReplica(ctx context.Context, replica *protocol.Repli
 	default:
 		return content, key.Decrypt(seal.GetHeader(), len(content), seal, 0, content)
 	}
-}
-
-// FindUploadVersions returns, for each of owners, the version whose content is its upload, or nil.
-func (r *ReplicaReader) FindUploadVersions(ctx context.Context, owners []*protocol.Owner) ([]*protocol.Object, error) {
-	var versions []*protocol.Object
-	for len(versions) < len(owners) {
-		// The smallest limit still returns the first chunk.
-		request := &protocol.GetInventoryRequest{MaxEntryBytes: 1}
-		for _, owner := range owners[len(versions):min(len(owners), len(versions)+protocol.MaxListEntries)] {
-			request.Owners = append(request.Owners, &protocol.Owner{Bucket: owner.Bucket, Key: owner.Key})
-			request.UploadIds = append(request.UploadIds, owner.UploadId)
-		}
-		page, err := callCoordinator(ctx, r.admin, protocol.MethodGetInventory, request)
-		if err != nil {
-			return nil, err
-		}
-		for index, entry := range page.Entries {
-			if len(entry.Chunks) == 0 || entry.Chunks[0].Owner.GetUploadId() != request.UploadIds[index] {
-				entry.Object = nil
-			}
-			versions = append(versions, entry.Object)
-		}
-	}
-	return versions, nil
-}
-
-// ListChunks returns the chunks that the metadata has for a version or for a part. An owner with neither a version ID
-// nor an upload ID selects the current version.
-func (r *ReplicaReader) ListChunks(ctx context.Context, owner *protocol.Owner) ([]*protocol.Chunk, error) {
-	i := &inspector{volumeSet: volumeSet{admin: r.admin}}
-	entries, err := i.getEntries(ctx, []*protocol.Owner{owner})
-	if err != nil {
-		return nil, err
-	}
-	return entries[0].Chunks, nil
 }

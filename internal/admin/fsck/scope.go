@@ -9,6 +9,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/slot"
 )
 
 // Scope selects a part of a check, so that several machines can share one. The zero value selects the whole cluster.
@@ -17,6 +18,8 @@ type Scope struct {
 	Prefixes []Prefix
 	// FailureDomains selects the volumes that are searched for orphans.
 	FailureDomains []string
+	// Slots, unless nil, selects the keys of these slots, in all buckets if there are no Prefixes.
+	Slots *slot.Set
 }
 
 // Prefix selects the keys of Bucket that start with KeyPrefix.
@@ -30,7 +33,11 @@ func (p Prefix) isWithin(outer Prefix) bool {
 }
 
 func (s Scope) isWholeCluster() bool {
-	return len(s.Prefixes) == 0 && len(s.FailureDomains) == 0
+	return len(s.Prefixes) == 0 && len(s.FailureDomains) == 0 && s.Slots == nil
+}
+
+func (s Scope) omitsEntry(entry *protocol.InventoryEntry) bool {
+	return s.Slots != nil && !s.Slots.ContainsKey(entry.Owner.Bucket, entry.Owner.Key)
 }
 
 // selectPrefixes rejects an unknown bucket, so that a misspelled name does not pass as a clean check.
@@ -46,7 +53,7 @@ func (s Scope) selectPrefixes(ctx context.Context, admin *operator.Client) ([]Pr
 	for _, bucket := range listing.Buckets {
 		buckets = append(buckets, Prefix{Bucket: bucket.Name})
 	}
-	if s.isWholeCluster() {
+	if s.isWholeCluster() || s.Slots != nil && len(s.Prefixes) == 0 {
 		return buckets, nil
 	}
 	for _, prefix := range s.Prefixes {
@@ -69,13 +76,17 @@ func removeNestedPrefixes(prefixes []Prefix) (disjoint []Prefix) {
 }
 
 // validateFailureDomains rejects a domain without volumes before the check of the keys, which can take hours.
-func (s Scope) validateFailureDomains(ctx context.Context, admin *operator.Client) error {
+func (s Scope) validateFailureDomains(ctx context.Context, cells ...operator.Cell) error {
 	if len(s.FailureDomains) == 0 {
 		return nil
 	}
-	volumes, err := (&volumeSet{admin: admin}).listVolumes(ctx)
-	if err != nil {
-		return err
+	var volumes []*volumeHandle
+	for _, cell := range cells {
+		cellVolumes, err := (&volumeSet{admin: cell.Client}).listVolumes(ctx)
+		if err != nil {
+			return err
+		}
+		volumes = append(volumes, cellVolumes...)
 	}
 	for _, domain := range s.FailureDomains {
 		if !slices.ContainsFunc(volumes, func(volume *volumeHandle) bool { return volume.isInDomain(domain) }) {

@@ -12,8 +12,8 @@ type assignment struct {
 	slotsByCell map[uint32]slot.Set
 	// epoch exceeds that of every slot in every cell.
 	epoch uint64
-	// unreadable holds the slots that are readable in no cell, and incomplete those without any complete copy.
-	unreadable, incomplete slot.Set
+	// unserved holds the slots that no cell serves, and incomplete those without any complete copy.
+	unserved, incomplete slot.Set
 	// hasNoRows means that no cell has a bucket, so none keeps a copy.
 	hasNoRows bool
 }
@@ -53,7 +53,7 @@ func assignSlots(reports []*protocol.CellReport) (*assignment, error) {
 	for number := range slot.NewFullSet().All() {
 		var ownerCell uint32
 		var ownerEpoch uint64
-		ownerRank, isReadable := claimRank(-1), false
+		ownerRank := claimRank(-1)
 		for _, report := range reports {
 			r := report.SlotTable.FindRange(number)
 			rank, epoch := rankClaim(r, report.State.IsSuspended), r.GetEpoch()
@@ -64,13 +64,13 @@ func assignSlots(reports []*protocol.CellReport) (*assignment, error) {
 			if rank > ownerRank || rank == ownerRank && epoch > ownerEpoch {
 				ownerCell, ownerRank, ownerEpoch = report.State.Cell, rank, epoch
 			}
-			result.epoch, isReadable = max(result.epoch, epoch+1), isReadable || r.GetPhase().IsReadable()
+			result.epoch = max(result.epoch, epoch+1)
 		}
 		owned := result.slotsByCell[ownerCell]
 		owned.Add(number)
 		result.slotsByCell[ownerCell] = owned
-		if !isReadable {
-			result.unreadable.Add(number)
+		if ownerRank < claimServing {
+			result.unserved.Add(number)
 		}
 		if ownerRank < claimComplete {
 			result.incomplete.Add(number)

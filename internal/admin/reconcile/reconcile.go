@@ -156,7 +156,8 @@ func newPlan(ctx context.Context, found *cluster) (*Plan, error) {
 	}
 	plan := &Plan{LostCells: found.listNewlyLostCells(), SettingsCell: source.number, owners: owners}
 	if plan.followsLoss = len(plan.LostCells) > 0; plan.followsLoss {
-		forced = forced.Union(owners.unreadable) // A released copy lacks what the lost owner has written since.
+		// The lost cell may have been their owner, even if a restored cell calls them its own.
+		forced = forced.Union(owners.unserved)
 	}
 	plan.ForcedSlots = formatSlots(forced)
 	for _, c := range found.cells {

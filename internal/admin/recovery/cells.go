@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/zalvora/zalstore/internal/quorum"
 )
@@ -14,6 +15,12 @@ func (o *origin) checkCell(ctx context.Context, config Config) error {
 	if cells.HasCellList() {
 		if config.Cell != nil && *config.Cell != cells.Cell {
 			return fmt.Errorf("the metadata belongs to cell %d, expected cell %d", cells.Cell, *config.Cell)
+		}
+		for _, other := range cells.ListOtherCells() {
+			if config.Cell == nil && !config.isOffline && slices.Contains(other.CoordinatorAddresses, config.Address) {
+				return fmt.Errorf("the metadata belongs to cell %d, but %s is a coordinator of cell %d",
+					cells.Cell, config.Address, other.Cell)
+			}
 		}
 		return nil
 	}

@@ -97,7 +97,8 @@ func (r *recovery) isCoveredByCurrentVersion(ctx context.Context, c candidate) (
 	switch current, err := r.inspectVersion(ctx, c.entry.getName(), ""); {
 	case current == nil || current.ETag != c.entry.CurrentETag || !current.IsFullyReadable():
 		return false, err
-	case c.isCurrentUpload || c.writeID <= current.FindWriteID():
+	// The transaction IDs of different cells have no order.
+	case c.isCurrentUpload || c.writeID == current.FindWriteID() || len(r.Cells) <= 1 && c.writeID < current.FindWriteID():
 		return true, nil
 	case c.mayBeRepairCopy && !protocol.IsNumericVersionID(current.VersionID):
 		return false, errAmbiguousWrite
@@ -113,7 +114,7 @@ func (r *recovery) matchNoncurrentVersion(ctx context.Context, c *candidate, eta
 		return nil, nil
 	}
 	version, err := r.inspectVersion(ctx, c.entry.getName(), c.versionID)
-	if version == nil && err == nil && c.mayBeRepairCopy {
+	if version == nil && err == nil && c.mayBeRepairCopy && len(r.Cells) <= 1 {
 		version, err = r.findSupersededNullVersion(ctx, c)
 	}
 	if version == nil || !version.IsNoncurrent || version.ETag != etag {

@@ -20,7 +20,10 @@ const objectConcurrency = 32
 
 // Cluster is the restored cluster.
 type Cluster struct {
-	Admin      *operator.Client
+	// Admin calls the restored cell.
+	Admin *operator.Client
+	// Cells holds every cell, including that of Admin. It may be empty if there is only one.
+	Cells      operator.CellList
 	Store      *client.Client
 	OnProgress operator.ProgressFunc
 }
@@ -46,7 +49,7 @@ func (c Cluster) findObject(ctx context.Context, name objectName, versionID stri
 
 // inspectVersion is like findObject, and also verifies the replicas.
 func (c Cluster) inspectVersion(ctx context.Context, name objectName, versionID string) (*fsck.ObjectReport, error) {
-	report, err := fsck.InspectVersion(ctx, c.Admin, name.bucket, name.key, versionID)
+	report, err := fsck.InspectInOwner(ctx, c.Cells, c.Admin, name.bucket, name.key, versionID)
 	if code := protocol.GetCode(err); code == protocol.Code_KEY_NOT_FOUND || code == protocol.Code_BUCKET_NOT_FOUND {
 		return nil, nil
 	}

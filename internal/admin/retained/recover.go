@@ -89,6 +89,7 @@ func (c Cluster) Recover(ctx context.Context, expected []Entry, visit func(Entry
 		Cluster: c, reader: fsck.NewReplicaReader(c.Admin), visit: visit,
 		expectedETags: map[objectName][]string{}, uploads: map[uploadName]*upload{}, uploadKeys: map[objectName]bool{},
 	}
+	r.reader.Cells = c.Cells
 	for _, entry := range expected {
 		r.expectedETags[entry.getName()] = append(r.expectedETags[entry.getName()], entry.ETag)
 	}

@@ -104,8 +104,9 @@ func (s *Service) ApplyCommand(ctx context.Context, command *protocol.Command) (
 		return &protocol.Empty{}, s.purgeBucket(ctx, operation.PurgeBucket)
 	case *protocol.Command_DeliverSetting, *protocol.Command_ConfirmSettings, *protocol.Command_AddRevocations,
 		*protocol.Command_ReplaceSettings:
-	case *protocol.Command_JoinCells, *protocol.Command_FenceMoves, *protocol.Command_ResumeSlots:
-		s.config.Logger.Info("received a step of a reconciliation", "command", fmt.Sprintf("%T", command.Operation))
+	case *protocol.Command_JoinCells, *protocol.Command_FenceMoves, *protocol.Command_ResumeSlots,
+		*protocol.Command_BeginDrop:
+		s.config.Logger.Info("received an operator's command about the cell", "command", fmt.Sprintf("%T", command.Operation))
 	default:
 		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "command %T does not concern cells", command.Operation)
 	}

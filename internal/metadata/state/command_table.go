@@ -153,6 +153,10 @@ var commandTable = []*operation{
 		scope: scopeCell,
 		apply: (*Machine).purgeBucket, validate: validatePurge, minVersion: protocol.ClusterVersion3,
 	}),
+	defineCommand((*protocol.Command).GetBeginDrop, rule[*protocol.BeginDrop]{
+		scope: scopeCell,
+		apply: (*Machine).beginDrop, validate: validateCopyDrop, minVersion: protocol.ClusterVersion3,
+	}),
 	defineCommand((*protocol.Command).GetResumeSlots, rule[*protocol.ResumeSlots]{
 		scope: scopeCell,
 		apply: (*Machine).resumeSlots, validate: validateResumption, minVersion: protocol.ClusterVersion3,

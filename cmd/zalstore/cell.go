@@ -1,0 +1,13 @@
+package main
+
+import "github.com/spf13/cobra"
+
+func newCellCommand() *cobra.Command {
+	command := newParentCommand("cell", "Add cells, and move slots between them")
+	cluster := addClusterFlags(command)
+	command.AddCommand(
+		newCellAddCommand(cluster),
+		newCellReconcileCommand(cluster),
+	)
+	return command
+}
