@@ -36,6 +36,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [The apply goroutine limits commits](apply-throughput.md)
 - [Pacing writes to reduce the packets at the leader](write-pacing.md)
 - [Batching the leader's calls](batched-commits.md)
+- [Group commit at the leader](group-commit.md)
 - [The rate of DeleteObjects](bulk-deletes.md)
 - [MD5 in the put path](md5.md)
 - [Prototypes for cheaper puts](put-prototypes.md)

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/consensus/clocks"
 	"github.com/zalvora/zalstore/internal/consensus/readindex"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -67,6 +68,7 @@ type raftLoop struct {
 
 	ctx         context.Context
 	tasks       sync.WaitGroup
+	idleWorkers chan func()
 	completions chan func() error
 	stopError   error
 }
@@ -77,7 +79,7 @@ func (n *Node) runRaftLoop(ctx context.Context) error {
 	defer cancel()
 	r := &raftLoop{
 		node: n, id: getMemberID(n.config.Address), addresses: map[uint64]string{}, divergedMembers: map[uint64]bool{},
-		ctx: ctx, completions: make(chan func() error),
+		ctx: ctx, idleWorkers: make(chan func()), completions: make(chan func() error),
 	}
 	if err := n.storeLock.run(ctx, r.loadState); err != nil {
 		return err
@@ -170,11 +172,28 @@ func (r *raftLoop) stop(err error) {
 
 // startTask runs work on another goroutine, and then complete, with the result, in the Raft loop.
 func startTask[Result any](r *raftLoop, work func() Result, complete func(Result) error) {
-	r.tasks.Go(func() {
+	r.runOnWorker(func() {
 		result := work()
 		select {
 		case r.completions <- func() error { return complete(result) }:
 		case <-r.ctx.Done():
+		}
+	})
+}
+
+// runOnWorker prefers an idle goroutine, because a new one has to grow its stack for every log entry.
+func (r *raftLoop) runOnWorker(task func()) {
+	if async.TrySend(r.idleWorkers, task) {
+		return
+	}
+	r.tasks.Go(func() {
+		for {
+			task()
+			select {
+			case task = <-r.idleWorkers:
+			case <-r.ctx.Done():
+				return
+			}
 		}
 	})
 }

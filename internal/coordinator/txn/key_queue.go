@@ -163,7 +163,7 @@ func (m *Manager) dequeueTransaction(txn *transaction) {
 		queue.transactions = queue.transactions[1:]
 	}
 	for _, commit := range txn.waitingCommits {
-		m.config.Proposer.SubmitEncoded(commit.command, commit.callback)
+		m.proposeInGroup(commit.command, commit.callback)
 	}
 	txn.queue, txn.waitingCommits = nil, nil
 }

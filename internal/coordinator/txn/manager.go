@@ -46,6 +46,8 @@ type transaction struct {
 	// beginTime is zero for a copy and for an inherited transaction.
 	beginTime time.Time
 	timer     keepaliveTimer
+	// isStaging is set from Begin until a decision arrives, for a put that takes its key's lock.
+	isStaging bool
 
 	// queue is nil for a transaction that takes no key lock or has left the queue.
 	queue *keyQueue
@@ -81,6 +83,8 @@ type Manager struct {
 	// mutex is held across proposals, so that transaction IDs and a key's decisions enter the log in order.
 	mutex        sync.Mutex
 	lastSequence uint64
+	stagingCount int
+	group        commitGroup
 	// transactions is written under both mutex and timers.mutex, and read under either.
 	transactions map[protocol.TransactionID]*transaction
 	queues       map[queueName]*keyQueue
@@ -154,6 +158,7 @@ func (m *Manager) encodeCommit(commit *protocol.Commit) proposer.EncodedCommand 
 
 func (m *Manager) commitInOrder(txn *transaction, command proposer.EncodedCommand, callback proposer.Callback) {
 	if txn != nil && txn.hasPredecessor() {
+		m.setStaging(txn, false)
 		txn.waitingCommits = append(txn.waitingCommits, newWaitingCommand(command, m.timers.suspendTimer(txn, callback)))
 		m.watchQueue(txn.queue)
 		return
@@ -181,10 +186,12 @@ func (m *Manager) addTransaction(txn *transaction) {
 	m.setInDoubt(txn, true)
 	m.addBytesInFlight(txn.prepare, +1)
 	m.enqueueOnKey(txn)
+	m.setStaging(txn, txn.queue != nil && !txn.beginTime.IsZero())
 }
 
 func (m *Manager) removeTransaction(txn *transaction) {
 	m.setInDoubt(txn, false)
+	m.setStaging(txn, false)
 	m.addBytesInFlight(txn.prepare, -1)
 	m.releaseKey(txn)
 }
@@ -202,7 +209,12 @@ func (m *Manager) proposeDecision(txn *transaction, command proposer.EncodedComm
 		m.config.Proposer.SubmitEncoded(command, callback)
 		return
 	}
-	m.config.Proposer.SubmitEncoded(command, m.timers.suspendTimer(txn, callback))
+	if callback = m.timers.suspendTimer(txn, callback); txn.isStaging {
+		m.setStaging(txn, false)
+		m.proposeInGroup(command, callback)
+	} else {
+		m.config.Proposer.SubmitEncoded(command, callback)
+	}
 	m.releaseKey(txn)
 }
 

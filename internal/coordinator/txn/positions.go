@@ -168,6 +168,6 @@ func (m *Manager) proposeLeadingMutations(queue *keyQueue) {
 		mutation := queue.positions[0].mutation
 		queue.positions[0] = nil
 		queue.positions = queue.positions[1:]
-		m.config.Proposer.SubmitEncoded(mutation.command, mutation.callback)
+		m.proposeInGroup(mutation.command, mutation.callback)
 	}
 }
