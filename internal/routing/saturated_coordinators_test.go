@@ -9,14 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 // The backlog of an election drains at the coordinators' spare capacity, about 20% of the peak load. While it delays
 // every coordinator alike, a hedge cannot answer sooner and only uses that capacity.
 func TestLookupsAreNotHedgedWhileAllCoordinatorsHaveABacklog(t *testing.T) {
 	const failure, lookupCount = "over 2% of the lookups were hedged", 2000
-	knownbug.ExpectFailure(t, knownbug.Bug{Title: "A failover at the peak load is slow", Failure: failure})
 	runWithGroup(t, func(t *testing.T, group *fakeGroup) {
 		time.Sleep(time.Second)
 		group.setLeader(2, "c:1", 0)

@@ -19,6 +19,10 @@ const (
 	// An eager Hedger sends its first hedge after eagerLatencyFactor times the mean latency plus eagerExtraDelay.
 	eagerLatencyFactor = 2
 	eagerExtraDelay    = 2 * time.Millisecond
+	// A backlog at all targets raises the latency of accepted replies, of which up to maxBacklogLatency counts. A hedge
+	// before backlogLatencyFactor times their mean would only use the capacity that drains the backlog.
+	maxBacklogLatency    = time.Second
+	backlogLatencyFactor = 2
 	// latencySmoothing is the reciprocal of a sample's weight in the mean latency.
 	latencySmoothing = 32
 )
@@ -31,8 +35,10 @@ type Hedger struct {
 	eagerBudget Budget
 	budget      Budget
 	meanLatency atomic.Int64
-	hedgeCount  atomic.Uint64
-	waiters     WaiterPool
+	// meanBacklogLatency is meanLatency with the higher bound on each sample.
+	meanBacklogLatency atomic.Int64
+	hedgeCount         atomic.Uint64
+	waiters            WaiterPool
 }
 
 // CountHedges returns the number of calls that were started because an earlier one was slow.
@@ -56,8 +62,15 @@ func (h *Hedger) getFirstDelay(delay time.Duration) time.Duration {
 func (h *Hedger) recordSuccess(latency time.Duration) {
 	mean := h.meanLatency.Load()
 	h.meanLatency.Store(mean + (int64(min(latency, maxHedgeDelay))-mean)/latencySmoothing)
+	mean = h.meanBacklogLatency.Load()
+	h.meanBacklogLatency.Store(mean + (int64(min(latency, maxBacklogLatency))-mean)/latencySmoothing)
 	h.budget.RecordSuccess()
 	h.eagerBudget.RecordSuccess()
+}
+
+// isWithinBacklog reports whether elapsed is usual for the calls that succeed at present.
+func (h *Hedger) isWithinBacklog(elapsed time.Duration) bool {
+	return elapsed < backlogLatencyFactor*time.Duration(h.meanBacklogLatency.Load())
 }
 
 // HedgedCall is a read that any of several targets can serve.
@@ -144,7 +157,7 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 			if err := c.checkTimeouts(attempts, elapsed); err != nil {
 				return Reply[Response]{}, appendError(attempts.joinFailures(), err)
 			}
-			if c.PostponesHedge != nil && c.PostponesHedge(elapsed) {
+			if c.PostponesHedge != nil && c.PostponesHedge(elapsed) || hedger.isWithinBacklog(elapsed) {
 				continue
 			}
 			index := attempts.findHedgeTarget()
