@@ -59,7 +59,7 @@ queue and still leave room for other calls. It has not been tried.
 **Recovery still misses its 5 s.** The follower that returns serves nothing while it applies 60 s of log, so its caches are not
 the cause. The other three reach about 215,000 lookups a second, against a load of 180,000.
 
-| observation | what could help; neither was built |
+| observation | what could help |
 |---|---|
-| They serve about 11% more lookups than there are gets, which is over half of the spare capacity. Most lookups then exceed the hedge delay of at most 120 ms. | No hedges while all members are slow. |
-| Lookups wait up to 2 s at the leader and 0.3 s at the followers. A repeated lookup counts as pending only at its first target. | Count each attempt at its own target. |
+| They serve about 11% more lookups than there are gets, which is over half of the spare capacity. Most lookups then exceed the hedge delay of at most 120 ms. | No hedge before twice the mean latency of the accepted replies. This was built later. Exempting targets whose probe is overdue left 139 of 2,000 lookups hedged in the test, and without the exemption it is within its limit of 40. It was not measured on those machines. |
+| Lookups wait up to 2 s at the leader and 0.3 s at the followers. A repeated lookup counts as pending only at its first target. | Count each attempt at its own target. Not built. |

@@ -32,7 +32,18 @@ TCP retransmits after at least 200 ms, so two losses in a row take 400 ms. More 
 ## Large processes
 
 Linux frees a process's memory before it closes its sockets. That took 70 ms for 6 GiB in huge pages and 1.2 s in small ones. Until then the
-leader looks paused: gets continue, and writes wait for the election timeout. Two remedies were considered and not built.
+leader looks paused: gets continue, and writes wait for the election timeout.
+
+Coordinators requested huge pages only for the first 2 GiB of their heap, and now do for twice their cache. A build that touched 6 GiB after its start was
+killed as the leader at 1,000 requests per second, in three alternated runs each:
+
+| huge pages | slowest put, ms | slowest get, ms |
+|---|---|---|
+| 2 of 6.3 GiB | 549; 522; 545 | 31; 35; 30 |
+| 6.7 of 6.8 GiB | 111; 125; 110 | 33; 25; 31 |
+
+That took 7% more memory. The cost of finding huge pages on a machine with fragmented memory was not measured. With `transparent_hugepage=never`, the first row remains. Two remedies
+for that were considered and not built.
 
 | remedy | objection |
 |---|---|

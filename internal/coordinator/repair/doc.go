@@ -33,7 +33,7 @@
 //   - With 2 or more: No copy takes a chunk from several domains to one, counting either all its replicas or those on
 //     volumes that are not lost.
 //   - With 3 or more: A put that cannot span 2 is refused. It spans 3 unless the third has no writable volume, fails,
-//     or is over 1 s slower than the others.
+//     is over 1 s slower than the others, or was silent until 3 s ago.
 //   - With 3 or more: Repair moves a replica out of a shared domain whenever the chunk gains a domain by it.
 //
 // The leader plans by these rules, and Apply checks each commit against the row and the volumes as they then are. Apply
