@@ -7,6 +7,9 @@ func newCellCommand() *cobra.Command {
 	cluster := addClusterFlags(command)
 	command.AddCommand(
 		newCellAddCommand(cluster),
+		newCellCancelCommand(cluster),
+		newCellListCommand(cluster),
+		newCellMoveCommand(cluster),
 		newCellReconcileCommand(cluster),
 	)
 	return command

@@ -23,12 +23,11 @@ func newRepairRateCommand() *cobra.Command {
 	cluster, output := addClusterFlags(command), console.AddJSONFlag(command)
 	command.RunE = cluster.withCell(command, func(ctx context.Context, admin *operator.Client, arguments []string) error {
 		if len(arguments) == 1 {
-			var rate setting.ByteSize
-			text := strings.TrimSuffix(strings.ToLower(arguments[0]), "/s")
-			if text != "default" && (rate.Set(text) != nil || rate == 0) {
+			rate, isValid := parseRate(arguments[0])
+			if !isValid && !strings.EqualFold(arguments[0], "default") {
 				return newUsageError("rate is %q, expected 'default' or a positive size per second such as 200MB/s", arguments[0])
 			}
-			if err := admin.SetRepairRate(ctx, uint64(rate)); err != nil {
+			if err := admin.SetRepairRate(ctx, rate); err != nil {
 				return err
 			}
 		}
@@ -42,4 +41,13 @@ func newRepairRateCommand() *cobra.Command {
 		return output.PrintLine(map[string]uint64{"volume_bytes_per_second": rate}, "%s/s per volume", humanize.IBytes(rate))
 	})
 	return command
+}
+
+// parseRate reads a positive size per second, such as 200MB/s. It returns 0 for any other text.
+func parseRate(text string) (bytesPerSecond uint64, isValid bool) {
+	var rate setting.ByteSize
+	if rate.Set(strings.TrimSuffix(strings.ToLower(text), "/s")) != nil {
+		return 0, false
+	}
+	return uint64(rate), rate > 0
 }

@@ -182,3 +182,8 @@ func DecodeSet(encoded []byte) (Set, error) {
 	}
 	return set, nil
 }
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Set) MarshalText() ([]byte, error) {
+	return []byte(s.String()), nil
+}

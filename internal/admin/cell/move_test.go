@@ -173,7 +173,7 @@ func TestCancelledMoveErasesItsCopyAndCanBeRepeated(t *testing.T) {
 		require.Positive(t, f.countReplicas(1))
 
 		// The destination learns from the source that the move has ended.
-		cancelled, err := cell.CancelMove(t.Context(), f.source)
+		cancelled, err := cell.CancelMove(t.Context(), f.source, 0)
 		require.NoError(t, err)
 		require.True(t, cancelled.IsSource())
 		time.Sleep(3 * deletionGrace)

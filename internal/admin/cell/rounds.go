@@ -17,6 +17,8 @@ const (
 	exportAdvanceInterval = 10 * time.Second
 	// maxFinalRoundDuration is the longest round that may precede a seal. Writes then wait for about two rounds.
 	maxFinalRoundDuration = 200 * time.Millisecond
+	// maxSlowRoundsDuration ends the wait for such a round, so that a move succeeds or fails with a reason.
+	maxSlowRoundsDuration = 30 * time.Second
 	// idleInterval and sealedIdleInterval separate the rounds that have caught up.
 	idleInterval       = 20 * time.Millisecond
 	sealedIdleInterval = time.Millisecond
@@ -54,7 +56,11 @@ func (m *mover) runRound(ctx context.Context) error {
 	if isCaughtUp, err = m.copyOutcomes(ctx); err != nil || !isCaughtUp {
 		return err
 	}
-	if time.Since(startTime) <= maxFinalRoundDuration || len(page.Items) == 0 {
+	if m.handOver.earliestTime.IsZero() {
+		m.handOver.earliestTime = time.Now()
+	}
+	if time.Since(startTime) <= maxFinalRoundDuration || len(page.Items) == 0 ||
+		time.Since(m.handOver.earliestTime) > maxSlowRoundsDuration {
 		if err := m.startHandOver(ctx); err != nil {
 			return err
 		}
