@@ -68,8 +68,8 @@ func (m *Machine) checkIsDelivered(request *protocol.Request) *protocol.Outcome 
 
 func validateDelivery(delivery *protocol.DeliverSetting) error {
 	keys := delivery.Page.GetRange()
-	if len(keys.GetStart()) == 0 || !keys.EqualVT(protocol.NewSettingRange(keys.Start)) {
-		return errors.New("page of a delivery does not have the range of one key")
+	if findSettingKind(keys.GetStart()) == nil || !keys.EqualVT(protocol.NewSettingRange(keys.Start)) {
+		return errors.New("page of a delivery does not have the range of one known key")
 	}
 	return validateSettingsPage(delivery.Page)
 }
@@ -109,14 +109,14 @@ func (m *Machine) confirmSettings(confirmation *protocol.ConfirmSettings) *proto
 // lack. An empty bucketName stands for every bucket.
 func CheckBucketIsDelivered(r schema.Reader, bucketName string) error {
 	undelivered := schema.GetCellState(r).Undelivered
-	if undelivered == nil {
+	switch key := undelivered.GetKey(); {
+	case undelivered == nil:
+		return nil
+	case len(key) == 0:
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "the settings of the cells are being reconciled")
+	case findSettingKind(key).isNamedAfterBucket && (bucketName == "" || bucketName == string(key[1:])):
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "a change of bucket %.64q has not reached every cell", key[1:])
+	default:
 		return nil
 	}
-	if key := undelivered.Key; len(key) > 0 {
-		if kind := findSettingKind(key); !kind.isNamedAfterBucket || bucketName != "" && bucketName != string(key[1:]) {
-			return nil
-		}
-		bucketName = string(key[1:])
-	}
-	return protocol.Errorf(protocol.Code_UNAVAILABLE, "a change of bucket %.64q has not reached every cell", bucketName)
 }

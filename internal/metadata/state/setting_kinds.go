@@ -79,16 +79,22 @@ var settingKinds = []settingKind{
 			stored.Revision = 0
 			return stored
 		}),
-		remove: func(m *Machine, name string) {
-			if b := m.buckets.byName[name]; b != nil {
-				m.removeLifecycle(b)
-			}
-		},
+		remove: removeFromBucket((*Machine).removeLifecycle),
 	},
 	{
 		prefix: settingFeed, isNamedAfterBucket: true, feature: "a change feed",
-		scan: scanTableAsSettings(schema.TableFeed, func(*protocol.Feed) schema.Record { return &protocol.Empty{} }),
+		remove: removeFromBucket((*Machine).removeFeed),
+		scan:   scanTableAsSettings(schema.TableFeed, func(*protocol.Feed) schema.Record { return &protocol.Empty{} }),
 	},
+}
+
+// removeFromBucket returns a settingKind.remove for a record whose bucket may have been removed with it.
+func removeFromBucket(remove func(*Machine, *bucket)) func(*Machine, string) {
+	return func(m *Machine, name string) {
+		if b := m.buckets.byName[name]; b != nil {
+			remove(m, b)
+		}
+	}
 }
 
 // findSettingKind returns nil if key has no known prefix.

@@ -90,7 +90,7 @@ func (m *Machine) installSettings(page *protocol.SettingsPage, isCommanded bool)
 		nextValues[string(record.Key)] = record.Value
 	}
 	var removedKeys [][]byte
-	for record := range scanSettings(m.batch, page.GetRange()) {
+	for record := range scanSettings(m.readCurrentRows(), page.GetRange()) {
 		nextValue, isKept := nextValues[string(record.Key)]
 		if record.Key[0] == SettingBucket && (!isKept || !IsSameBucket(record.Value, nextValue)) {
 			if refusal := checkBucketIsEmpty(m.buckets.byName[string(record.Key[1:])]); refusal != nil {
@@ -120,6 +120,22 @@ func (m *Machine) installSettings(page *protocol.SettingsPage, isCommanded bool)
 		}
 	}
 	return isChanged, nil
+}
+
+// readCurrentRows returns a reader that includes the rows which are otherwise written only at the end of the batch,
+// except for those of objects. What Apply reads through it does not depend on where the batch began.
+func (m *Machine) readCurrentRows() schema.Reader {
+	m.buckets.writeObjectCounts()
+	return currentStateReader{m.batch}
+}
+
+type currentStateReader struct{ *rowBatch }
+
+func (r currentStateReader) Get(key []byte) []byte {
+	if key[0] == schema.TableState {
+		return r.appendRecord([]byte{}, r.state)
+	}
+	return r.rowBatch.Get(key)
 }
 
 // IsSameBucket reports whether two values of a SettingBucket record describe the result of one CreateBucket.
