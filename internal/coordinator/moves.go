@@ -55,6 +55,7 @@ func (c *coordinator) newMoveManager(leader *leadership, logger *slog.Logger) *h
 	return handover.NewManager(handover.Config{
 		Node: c.node, Store: c.store, Proposer: leader.proposer, Peers: leader.peers,
 		ConfirmMarks: leader.markIssuer.ConfirmMarks, CheckSpace: leader.checkCoordinatorSpace,
+		CheckNotRolledBack: c.marks.CheckNotRolledBack,
 		CheckIsCurrent: func() error {
 			return cmp.Or(c.checkIsCurrent(time.Now()), c.store.GetCellState().CheckNotReconciling())
 		},

@@ -237,6 +237,11 @@ inline fence_cell(r, n) {
     state[other].phase == ABSENT, begin_move(n, other)) \
   STEP(MOVES_SLOTS(n) && state[n].phase == RELEASED && IS_SECURED(other, n), erase_copy(n); has_dropped = true)
 
+#ifdef WITHOUT_SUSPENDED_SEAL
+#define MAY_UNSEAL(n) IS_UP(n)
+#else
+#define MAY_UNSEAL(n) SERVES(n)
+#endif
 #define CELL_STEPS(n) \
   STEP(IS_UP(n) && backup_count < BACKUPS && DIFFERS(backups[n], state[n]), \
     copy_metadata(backups[n], state[n]); backup_count++) \
@@ -246,7 +251,7 @@ inline fence_cell(r, n) {
   STEP(PUT && !has_put && SERVES(n) && state[n].phase != SEALED, \
     state[n].rows = state[n].rows | LATER_KEY; cells[n].replicas = cells[n].replicas | LATER_KEY; has_put = true; \
     put_cell = n; put_epoch = state[n].epoch; required_keys = required_keys | LATER_KEY) \
-  STEP(SERVES(n) && state[n].phase == SEALED, state[n].phase = EXPORTING; state[n].epoch++) \
+  STEP(MAY_UNSEAL(n) && state[n].phase == SEALED, state[n].phase = EXPORTING; state[n].epoch++) \
   STEP(MOVES_SLOTS(n) && state[n].phase == EXPORTING && seal_count < SEALS, seal_slot(n)) \
   STEP(CANCEL && MOVES_SLOTS(n) && state[n].phase == EXPORTING, state[n].phase = OWNED) \
   STEP(CANCEL && MOVES_SLOTS(n) && state[n].phase == IMPORTING, erase_copy(n))

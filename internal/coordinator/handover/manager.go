@@ -37,6 +37,8 @@ type Config struct {
 	ConfirmMarks func(context.Context) error
 	// CheckIsCurrent fails if the metadata may have been rolled back or replaced, or the cell is being reconciled.
 	CheckIsCurrent func() error
+	// CheckNotRolledBack is that of rollback.Checker.
+	CheckNotRolledBack func() error
 	// CheckSpace fails if the coordinators have no room for more rows.
 	CheckSpace func() error
 	Logger     *slog.Logger
@@ -87,7 +89,13 @@ func (m *Manager) Run(ctx context.Context) {
 
 func (m *Manager) continueMove(ctx context.Context) error {
 	switch move := m.config.Store.GetMove(); {
+	case move == nil || m.config.Store.GetCellState().IsSuspended:
+		return nil
 	case move.IsSource():
+		// After a rollback, a new epoch would make these rows seem as recent as those of the next owner (R33).
+		if err := m.config.CheckNotRolledBack(); err != nil {
+			return err
+		}
 		return m.continueExport(ctx, move)
 	case move.IsDestination():
 		return m.continueImport(ctx, move)

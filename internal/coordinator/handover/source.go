@@ -41,6 +41,9 @@ func (m *Manager) handOverSlots(ctx context.Context, moveID uint64) error {
 	if !move.IsSource() || move.MoveId != moveID {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "the cell does not export move %016x", moveID)
 	}
+	if err := m.config.CheckIsCurrent(); err != nil {
+		return newFailedAttemptError(err)
+	}
 	voteContext, cancel := context.WithTimeout(ctx, voteTimeout)
 	defer cancel()
 	// This call opens the connection, and spares the writes a wait for a destination that is down.

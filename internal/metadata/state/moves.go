@@ -30,7 +30,8 @@ func validateMoveCommand(command *protocol.MoveCommand) error {
 }
 
 func (m *Machine) applyMoveCommand(command *protocol.MoveCommand) *protocol.Outcome {
-	if err := m.cells.CheckNotReconciling(); err != nil && !command.GetUnseal() {
+	// A restored seal may have been released. Unseal would give these rows the epoch of the destination's later ones.
+	if err := m.cells.CheckNotReconciling(); err != nil && (!command.GetUnseal() || m.cells.IsSuspended) {
 		return toCodedRefusal(err)
 	}
 	return cmp.Or(m.runMoveStep(command), &protocol.Outcome{})
