@@ -39,7 +39,7 @@ type outageFault struct {
 
 // scenarioOptions lists the differences from a default cluster under the photo workload that the flags describe.
 type scenarioOptions struct {
-	coordinatorCount int
+	coordinatorCount, cellCount int
 	// idleGatewayCount gateways, the last ones, receive no load.
 	idleGatewayCount int
 	// disablesCache makes every get read a volume.
@@ -63,7 +63,7 @@ func startScenario(b *testing.B, options scenarioOptions) *scenario {
 	b.ReportMetric(0, "ns/op") // 0 omits the metric.
 	clusterOptions := testcluster.Options{
 		CoordinatorCount: options.coordinatorCount, GatewayCount: *gatewayCount + options.idleGatewayCount,
-		Executable: *executable, Environment: listNodeVariables(options.disablesCache),
+		CellCount: options.cellCount, Executable: *executable, Environment: listNodeVariables(options.disablesCache),
 	}
 	cluster := testcluster.Start(b, clusterOptions)
 	s := &scenario{

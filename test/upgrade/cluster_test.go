@@ -56,7 +56,7 @@ func formCluster(t *testing.T, initialVersion protocol.ClusterVersion) *mixedClu
 	}
 	// Without a cache, every get reads a volume.
 	c.Cluster = testcluster.Start(t, testcluster.Options{
-		VolumeCount: 4, GatewayCount: 2, Executable: c.previous.executable,
+		VolumeCount: 4, GatewayCount: 2, MaxCellCount: 3, Executable: c.previous.executable,
 		Environment: []string{"ZALSTORE_CACHE_SIZE=0", "ZALSTORE_DELETION_GRACE=5s"},
 	})
 	c.MustRun("bucket", "create", workloadBucket)

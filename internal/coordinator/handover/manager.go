@@ -129,7 +129,8 @@ func (m *Manager) applyDecision(
 	command.MoveId, command.Epoch = move.MoveId, move.Epoch
 	err := m.applyStep(ctx, command)
 	if err == nil {
-		m.config.Logger.Info(event, "slots", move.DecodeSlots().String(), "peer_cell", move.PeerCell, "epoch", move.Epoch)
+		m.config.Logger.Info(event, "slots", move.DecodeSlots().String(), "peer_cell", move.PeerCell,
+			"epoch", m.config.Store.GetSlotTable().FindMoveRange(move).GetEpoch())
 	}
 	return err
 }
