@@ -9,6 +9,9 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 
 - [The baseline commit for measurements](baseline.md)
 - [Sharding the metadata](sharding.md)
+- [Why cells](why-cells.md)
+- [Handing a slot over](slot-hand-over.md)
+- [Copying the rows of a move](slot-move.md)
 - [Interfaces for other chunk layouts and for cells](layout-and-cell-interfaces.md)
 - [The code layout and the ID types](code-layout.md)
 - [Rules, schema and store as three packages](metadata-layout.md)

@@ -2,6 +2,7 @@
 
 One Raft group reached 60,000 puts/s on coordinators with 8 cores ([runs](runs/separate-machines.md#saturation)), which is
 2.4 times the peak, so the metadata is not sharded. This is the design for the day on which that no longer suffices.
+[Cells](why-cells.md) were built instead.
 
 A commit changes its owner row, its key's lock queue and its request outcome, which all belong to one key. It also changes rows
 that many keys share: its volumes' counters, its bucket's usage and its bucket's change feed. The first version of this design overlooked

@@ -1,0 +1,42 @@
+# Copying the rows of a move
+
+## Problem
+
+A move must reproduce versions, uploads and their bytes in another cell, with the same IDs, ETags and dates, while clients change them. The command that copies
+may die, pause or run twice. The goal is 10,000 small objects or 1 GB per second.
+
+## Decisions
+
+**The command compares states, and replays no operation.** The journal only names a key or an upload. The command reads its rows from both cells, removes surplus
+versions, adds missing ones oldest first, and updates the others. The scan, the journal, a repetition and the second scan after a mismatch all use this one function. It
+costs a read of all versions of a key for each change.
+
+**The digest is the safety rule, and the command is not trusted.** A late import of a second command changes the sum, so `Accept` refuses. The command then scans both cells once more.
+
+| Option | Result |
+|---|---|
+| Hash a list of fields | Rejected. A later field would be lost silently. The hash covers the whole row, except the fields that belong to one cell. |
+| Include the layout | It would never match, because a stripe is imported as 3 replicas. |
+| Include every chunk of an upload | Rejected. Completing or deleting a 5 TB object would read 640,000 rows in one command. A finished part never changes, so its import checks the sum of its chunks instead, and that of a completed upload its parts. |
+| Include replaced uploads, which only answer a repeated completion | Rejected. One can outlive its bucket, and the digests would differ for 15 minutes. They are copied without a term. |
+
+**Apply writes the given row.** The prototype called `replaceObject`, which assigns dates and IDs. That took the zero version ID of a first-release row for a broken invariant, and
+changed the version of an old empty object, which is the hash of its row. Taking the links as given would have been simpler, but a partly copied key would then have dangling
+links, which Apply reports as damage. They are derived.
+
+**An upload is imported as an open one with unfinished parts.** No new phase is needed, and what a stopped command leaves behind expires in the usual way.
+
+**Imports and drops schedule no sweep.** A deferred sweep deletes by upload ID. After a cancelled move it would free the chunks of the next import, which a running sum does not notice.
+
+**A replica's footer has the numeric version ID.** In the prototype, `Resolve` called the replica of a noncurrent version dead without it, because the import's transaction ID is not
+the version's.
+
+**One command for each row.** Batches would need a rule for a refusal in their middle, and the log already batches concurrent commands.
+
+**The command has its own writer of chunks.** The client's encrypts, and belongs to the public package. They share the keepalives.
+
+## Limits
+
+- The source's leader adds up the existing rows from one snapshot, so a new leader starts again. That scan reads every version of the cell.
+- A key with very many versions that changes all the time can keep the last round above 0.2 s. The command then tries anyway after 30 s, and fails after 12 attempts.
+- A put of several chunks that is in progress is not copied.
