@@ -35,7 +35,10 @@ type writer struct {
 	segmentBytes  int64
 	nextSegmentID uint32
 	// active is nil until there is a record to write.
-	active             *segment
+	active *segment
+	// durable is the writer of active. hasUnsyncedPages is set while active has part of a record that needs a sync.
+	durable            disk.DurableWriter
+	hasUnsyncedPages   bool
 	batch              batch
 	preallocationBytes int64
 	preallocationTimer *time.Timer
@@ -46,6 +49,7 @@ type writer struct {
 
 func (w *writer) run(ctx context.Context) (err error) {
 	defer func() { _ = w.spare.release() }() // After an error of the writer, its goroutine must end too.
+	defer w.closeActive()
 	defer w.failPendingWrites()
 	w.preallocationTimer = time.NewTimer(preallocationLifetime)
 	defer w.preallocationTimer.Stop()
@@ -84,18 +88,11 @@ func (w *writer) writeNextBatch() error {
 		return err
 	}
 	w.batch.layOut(budgetBytes)
-	for _, run := range w.batch.runs {
-		if err := w.writeRun(run); err != nil {
-			return err
-		}
+	if faulthook.IsPlanted(faulthook.VoteBeforeSync) && len(w.batch.finished) > 0 {
+		defer func() { _ = w.active.file.Sync() }()
 	}
-	hasUnsyncedHoles := w.active != nil && w.active.hasUnsyncedHoles.Swap(false)
-	if len(w.batch.finished) > 0 || hasUnsyncedHoles {
-		if faulthook.IsPlanted(faulthook.VoteBeforeSync) {
-			defer func() { _ = w.active.file.Sync() }()
-		} else if err := w.active.file.Sync(); err != nil {
-			return err
-		}
+	if err := w.storeBatch(); err != nil {
+		return err
 	}
 	if len(w.batch.finished) > 0 {
 		if err := w.active.link.Check(); err != nil {
@@ -178,19 +175,6 @@ func (w *writer) allocateSpace(mayUseHeadroom bool) error {
 	return w.store.measureSegment(w.active)
 }
 
-func (w *writer) writeRun(run pageRun) error {
-	err := w.store.space.retryWithReserve(func() error {
-		return w.active.file.WritePages(run.start, run.buffers...)
-	})
-	if err != nil {
-		return err
-	}
-	w.store.metrics.writtenBytes.Add(float64(run.end - run.start))
-	w.tailBytes += run.end - run.start
-	w.spare.recordWrite(run.end-run.start, w.segmentBytes)
-	return nil
-}
-
 func (w *writer) createSegment() error {
 	if err := w.store.directoryLink.Check(); err != nil {
 		return err
@@ -203,6 +187,7 @@ func (w *writer) createSegment() error {
 		return err
 	}
 	w.active, w.batch.codec, w.batch.endOffset = created, created.footerCodec, 0
+	w.durable = disk.OpenDurableWriter(created.file)
 	w.nextSegmentID++
 	if err := disk.SyncDirectory(w.store.fs, w.store.directory); err != nil {
 		return newSyncError(err)
@@ -241,8 +226,15 @@ func (w *writer) sealSegment() error {
 		return err
 	}
 	w.active.isActive.Store(false)
-	w.active = nil
+	w.closeActive()
 	return nil
+}
+
+func (w *writer) closeActive() {
+	if w.active != nil {
+		_ = w.durable.Close() // Its writes have been synced.
+		w.active, w.durable = nil, nil
+	}
 }
 
 // indexBatch makes the durable records of b visible and sets their results.

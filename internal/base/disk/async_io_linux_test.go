@@ -16,7 +16,7 @@ import (
 func TestAsyncReadFillsItsBuffersAndLeavesErrorsToTheBlockingRead(t *testing.T) {
 	file, err := OS.OpenSparseFile(filepath.Join(t.TempDir(), "segment"))
 	require.NoError(t, err)
-	expected := bytes.Repeat([]byte("0123456789abcdef"), minDirectWriteBytes/16)
+	expected := bytes.Repeat([]byte("0123456789abcdef"), MinDirectWriteBytes/16)
 	require.NoError(t, file.WritePages(0, expected))
 	require.NoError(t, file.Sync())
 	direct, actual := file.(dualFile).direct, make([]byte, len(expected))
@@ -50,7 +50,7 @@ func TestWritesAndSyncsSucceedAndFailWithAndWithoutAsyncContext(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "segment")
 			file, err := OS.OpenSparseFile(path)
 			require.NoError(t, err)
-			pages := buffer.Get(2 * minDirectWriteBytes)
+			pages := buffer.Get(2 * MinDirectWriteBytes)
 			defer pages.Release()
 			expected := pages.Bytes()
 			_, _ = rand.Read(expected)
@@ -71,7 +71,7 @@ func TestErrorsOfWritesAndSyncsReachTheCaller(t *testing.T) {
 	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer full.Close()
-	pages := buffer.Get(minDirectWriteBytes)
+	pages := buffer.Get(MinDirectWriteBytes)
 	defer pages.Release()
 	file := dualFile{osFile: osFile{File: full}, direct: osFile{File: full}}
 	require.ErrorIs(t, file.WritePages(0, pages.Bytes()), unix.ENOSPC)

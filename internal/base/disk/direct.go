@@ -6,8 +6,8 @@ import (
 	"unsafe"
 )
 
-// minDirectWriteBytes is the size from which a write bypasses the page cache (journal/direct-io.md).
-const minDirectWriteBytes = 128 << 10
+// MinDirectWriteBytes is the size from which a write bypasses the page cache (journal/direct-io.md).
+const MinDirectWriteBytes = 128 << 10
 
 // dualFile is a file that is also open for direct I/O, which it uses for large writes and uncached reads.
 type dualFile struct {
@@ -15,13 +15,19 @@ type dualFile struct {
 	direct osFile
 }
 
-func (f dualFile) WritePages(offset int64, buffers ...[]byte) error {
-	totalBytes, alignmentBits := 0, uintptr(offset)
+// measureBuffers returns the size of buffers, and whether direct I/O can transfer them at offset.
+func measureBuffers(offset int64, buffers [][]byte) (totalBytes int, isAligned bool) {
+	alignmentBits := uintptr(offset)
 	for _, buffer := range buffers {
 		totalBytes += len(buffer)
 		alignmentBits |= uintptr(len(buffer)) | uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))
 	}
-	if totalBytes < minDirectWriteBytes || alignmentBits%PageBytes != 0 {
+	return totalBytes, alignmentBits%PageBytes == 0
+}
+
+func (f dualFile) WritePages(offset int64, buffers ...[]byte) error {
+	totalBytes, isAligned := measureBuffers(offset, buffers)
+	if totalBytes < MinDirectWriteBytes || !isAligned {
 		return f.osFile.WritePages(offset, buffers...)
 	}
 	asyncBytes, err := f.direct.tryWriteAsync(offset, buffers)

@@ -18,7 +18,7 @@ func TestReadsSeeAdjacentDirectAndBufferedWrites(t *testing.T) {
 	require.NoError(t, err)
 	defer file.Close()
 	// The runtime aligns an allocation of this size to a page.
-	expected := make([]byte, pairCount*(PageBytes+minDirectWriteBytes))
+	expected := make([]byte, pairCount*(PageBytes+MinDirectWriteBytes))
 	for index := range expected {
 		expected[index] = byte(index%251 + 1)
 	}
@@ -42,7 +42,7 @@ func TestReadsSeeAdjacentDirectAndBufferedWrites(t *testing.T) {
 		return nil
 	})
 	for range pairCount {
-		for _, length := range []int64{PageBytes, minDirectWriteBytes} {
+		for _, length := range []int64{PageBytes, MinDirectWriteBytes} {
 			offset := writtenBytes.Load()
 			require.NoError(t, file.WritePages(offset, expected[offset:offset+length]))
 			writtenBytes.Add(length)

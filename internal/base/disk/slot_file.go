@@ -34,6 +34,7 @@ type SlotFile struct {
 	formatVersion uint32
 	// file is nil before the first write and after a failed one.
 	file     SparseFile
+	writer   DurableWriter
 	link     Link
 	sequence uint64
 }
@@ -71,7 +72,11 @@ func (f *SlotFile) overwriteSlot(page []byte) error {
 	if err := f.link.Check(); err != nil {
 		return err
 	}
-	if err := f.file.WritePages(int64(f.sequence%slotCount)*PageBytes, page); err != nil {
+	offset := int64(f.sequence%slotCount) * PageBytes
+	if isDurable, err := f.writer.TryWrite(offset, page); isDurable || err != nil {
+		return err
+	}
+	if err := f.file.WritePages(offset, page); err != nil {
 		return err
 	}
 	return f.file.Sync()
@@ -87,7 +92,7 @@ func (f *SlotFile) replaceFile(page []byte) (err error) {
 	}
 	file, err := f.fs.OpenSparseFile(f.path)
 	if err == nil {
-		f.file = file
+		f.file, f.writer = file, OpenDurableWriter(file)
 	}
 	return err
 }
@@ -95,7 +100,7 @@ func (f *SlotFile) replaceFile(page []byte) (err error) {
 // Close releases the file. A later Write replaces it.
 func (f *SlotFile) Close() {
 	if f.file != nil {
-		_ = f.file.Close() // Every successful write has been synced.
+		_, _ = f.file.Close(), f.writer.Close() // Every successful write has been synced.
 		f.file = nil
 	}
 }

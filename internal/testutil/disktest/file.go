@@ -158,8 +158,12 @@ func (f *file) Truncate(size int64) error {
 
 // Sync fails as on Linux: the pages that it did not write stay readable, and no later Sync writes them.
 func (f *file) Sync() error {
+	return f.runSync(f.node.sync)
+}
+
+func (f *file) runSync(syncPages func()) error {
 	err := f.runOperation(Sync, func() error {
-		f.node.sync()
+		syncPages()
 		return nil
 	})
 	if err != nil {
