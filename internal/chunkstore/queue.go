@@ -74,17 +74,22 @@ type writeQueue struct {
 	small, large, background classQueue
 	// overtakingBytes counts the large records that were taken while the first background record waited.
 	overtakingBytes int64
+	schedule        syncSchedule
 	isClosed        bool
 }
 
 // push queues each write, or finishes it with an error.
 func (q *writeQueue) push(writes ...*pendingWrite) {
+	interval := maxSyncInterval
 	for _, write := range writes {
+		interval = min(interval, write.SyncInterval)
 		if err := q.tryPush(write); err != nil {
 			write.finish(err)
 		}
 	}
-	q.wakeSignal.Notify()
+	if !q.deferWakeUp(interval) {
+		q.wakeSignal.Notify()
+	}
 }
 
 func (q *writeQueue) tryPush(write *pendingWrite) error {
@@ -125,6 +130,7 @@ func (q *writeQueue) selectLargeBudget(segmentBytes int64) int64 {
 func (q *writeQueue) take(b *batch, budgetBytes int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.schedule.restart()
 	b.small, b.large = q.small.take(b.small, smallBudgetBytes), q.takeLarge(b.large, budgetBytes)
 	if len(q.small.writes)+len(q.large.writes)+len(q.background.writes) > 0 {
 		q.wakeSignal.Notify()
@@ -154,6 +160,7 @@ func (q *writeQueue) close() {
 	q.mutex.Lock()
 	writes := slices.Concat(q.small.writes, q.large.writes, q.background.writes)
 	q.small, q.large, q.background, q.isClosed = classQueue{}, classQueue{}, classQueue{}, true
+	q.schedule.restart()
 	q.mutex.Unlock()
 	for _, write := range writes {
 		write.finish(errStopped)

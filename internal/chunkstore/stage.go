@@ -22,8 +22,10 @@ type StageHints struct {
 	FullnessLimit float64
 	// IsBackground lets other records overtake a large one.
 	IsBackground bool
-	// IsReadSoon keeps a large payload in memory for some seconds.
+	// IsReadSoon keeps a large payload in memory for some seconds, and a small one in the page cache.
 	IsReadSoon bool
+	// SyncInterval lets the record wait for others, until that long after the start of the previous batch.
+	SyncInterval time.Duration
 }
 
 // Stage verifies payload against checksum and appends it to the log. It does not block, and takes its own reference to

@@ -33,6 +33,8 @@ type StageRequest struct {
 	IsReadSoon bool `protobuf:"varint,6,opt,name=is_read_soon,json=isReadSoon,proto3" json:"is_read_soon,omitempty"`
 	// BeginResponse.needs_signatures.
 	NeedsSignature bool `protobuf:"varint,7,opt,name=needs_signature,json=needsSignature,proto3" json:"needs_signature,omitempty"`
+	// BeginResponse.write_window_micros. The replicas of a busy cluster wait to share a sync.
+	WriteWindowMicros uint32 `protobuf:"varint,8,opt,name=write_window_micros,json=writeWindowMicros,proto3" json:"write_window_micros,omitempty"`
 	// A chunkcipher.Seal, or empty for plaintext. The receiver of a CopyRequest takes it from the source.
 	Seal          []byte `protobuf:"bytes,20,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -116,6 +118,13 @@ func (x *StageRequest) GetNeedsSignature() bool {
 		return x.NeedsSignature
 	}
 	return false
+}
+
+func (x *StageRequest) GetWriteWindowMicros() uint32 {
+	if x != nil {
+		return x.WriteWindowMicros
+	}
+	return 0
 }
 
 func (x *StageRequest) GetSeal() []byte {
@@ -1382,7 +1391,7 @@ var File_internal_protocol_volume_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_volume_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/protocol/volume.proto\x12\vzalstore.v1\x1a\"internal/protocol/membership.proto\x1a\x1dinternal/protocol/types.proto\"\x96\x02\n" +
+	"\x1einternal/protocol/volume.proto\x12\vzalstore.v1\x1a\"internal/protocol/membership.proto\x1a\x1dinternal/protocol/types.proto\"\xc6\x02\n" +
 	"\fStageRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1392,7 +1401,8 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12 \n" +
 	"\fis_read_soon\x18\x06 \x01(\bR\n" +
 	"isReadSoon\x12'\n" +
-	"\x0fneeds_signature\x18\a \x01(\bR\x0eneedsSignature\x12\x12\n" +
+	"\x0fneeds_signature\x18\a \x01(\bR\x0eneedsSignature\x12.\n" +
+	"\x13write_window_micros\x18\b \x01(\rR\x11writeWindowMicros\x12\x12\n" +
 	"\x04seal\x18\x14 \x01(\fR\x04seal\"\xc8\x02\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +

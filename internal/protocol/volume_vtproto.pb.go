@@ -32,6 +32,7 @@ func (m *StageRequest) CloneVT() *StageRequest {
 	r.Checksum = m.Checksum
 	r.IsReadSoon = m.IsReadSoon
 	r.NeedsSignature = m.NeedsSignature
+	r.WriteWindowMicros = m.WriteWindowMicros
 	if rhs := m.Seal; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -531,6 +532,9 @@ func (this *StageRequest) EqualVT(that *StageRequest) bool {
 		return false
 	}
 	if this.NeedsSignature != that.NeedsSignature {
+		return false
+	}
+	if this.WriteWindowMicros != that.WriteWindowMicros {
 		return false
 	}
 	if string(this.Seal) != string(that.Seal) {
@@ -1245,6 +1249,11 @@ func (m *StageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.WriteWindowMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteWindowMicros))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.NeedsSignature {
 		i--
@@ -2497,6 +2506,9 @@ func (m *StageRequest) SizeVT() (n int) {
 	if m.NeedsSignature {
 		n += 2
 	}
+	if m.WriteWindowMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteWindowMicros))
+	}
 	l = len(m.Seal)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3089,6 +3101,25 @@ func (m *StageRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsSignature = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteWindowMicros", wireType)
+			}
+			m.WriteWindowMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteWindowMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Seal", wireType)

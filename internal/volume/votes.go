@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/base/chunkcipher"
@@ -11,6 +12,9 @@ import (
 	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/internal/volume/cluster"
 )
+
+// A sync costs a volume several times what a socket's write costs the leader, so it is worth a longer wait.
+const syncIntervalPerWriteWindow = 2
 
 func (v *volume) handleStage(
 	_ context.Context, request *protocol.StageRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.Vote],
@@ -22,6 +26,9 @@ func (v *volume) handleStage(
 	}
 	hints := chunkstore.StageHints{IsBackground: request.Owner.GetUploadId() != 0, IsReadSoon: request.IsReadSoon}
 	hints.FullnessLimit = protocol.PutFullnessLimit
+	if !hints.IsBackground {
+		hints.SyncInterval = syncIntervalPerWriteWindow * time.Duration(request.WriteWindowMicros) * time.Microsecond
+	}
 	v.stageReplica(request, payload, hints, func(vote *protocol.Vote, err error) {
 		if err != nil {
 			v.metrics.refusedStages.WithLabelValues(protocol.GetCode(err).String()).Inc()

@@ -65,7 +65,7 @@ func (w *chunkWrite) stage(ctx context.Context, placement *protocol.BeginRespons
 		peer := w.writer.volumes.rpcClient.GetPeer(route.Address)
 		phase.calls[index] = protocol.MethodStage.Start(peer, &protocol.StageRequest{
 			ClusterId: placement.ClusterId, VolumeId: route.VolumeId, TransactionId: placement.TransactionId,
-			Seal: staged.seal, NeedsSignature: placement.NeedsSignatures,
+			Seal: staged.seal, NeedsSignature: placement.NeedsSignatures, WriteWindowMicros: placement.WriteWindowMicros,
 			Owner: w.description.Owner, Checksum: staged.checksum, IsReadSoon: staged.isReadSoon,
 		}, staged.payload, retry.NewCallback[*protocol.Vote](waiter, index))
 	}
