@@ -12,7 +12,7 @@ import (
 func TestRecordOfSeveralBatchesSurvivesPowerLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := disktest.New()
-		store := openStore(t, fs)
+		store := openStoreWithOptions(t, Options{FS: fs, Directory: testDirectory})
 		store.mustStage(1, protocol.MaxChunkBytes)
 		openStore(t, fs.Crash(nil)).requireReplica(1, protocol.MaxChunkBytes)
 	})

@@ -76,7 +76,9 @@ func listUploadMethods(b *testing.B, cluster *testcluster.Cluster) []uploadMetho
 				minio.PutObjectOptions{DisableMultipart: true})
 			return err
 		}},
-		{"https-trailer", func(key string, content []byte) error { return secureClient.PutBytes(ctx, store.bucket, key, content) }},
+		{"https-trailer", func(key string, content []byte) error {
+			return secureClient.PutBytes(ctx, store.bucket, key, content)
+		}},
 		{"multipart", func(key string, content []byte) error {
 			return store.uploadParts(ctx, key, bytes.NewReader(content), int64(len(content)))
 		}},
