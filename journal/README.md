@@ -94,6 +94,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [The volume index: in memory, not in Pebble](volume-index.md)
 - [Buffered or direct I/O for segments](direct-io.md)
 - [Waiting for a volume's syncs in the poller](asynchronous-syncs.md)
+- [One request that writes and syncs](durable-writes.md)
 - [Allocation on an aged file system](aged-volumes.md)
 - [Starting a volume with a damaged file](volume-file-damage.md)
 - [A volume that checks its surroundings](volume-surroundings.md)
