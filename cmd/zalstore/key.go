@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -170,7 +171,15 @@ func newKeyRevokeCommand(cluster *clusterFlags, output *console.Printer) *cobra.
 		}
 		index := slices.IndexFunc(keys, func(key client.AccessKey) bool { return strings.EqualFold(key.ID, arguments[0]) })
 		if index < 0 {
-			return fmt.Errorf("%w: no key has the ID %q; see 'zalstore key list'", client.ErrAccessKeyNotFound, arguments[0])
+			// An earlier revocation may have reached only some cells.
+			id := strings.ToUpper(arguments[0])
+			if err := store.RevokeAccessKey(ctx, id); errors.Is(err, client.ErrNotFound) ||
+				errors.Is(err, client.ErrInvalidArgument) {
+				return fmt.Errorf("%w: no key has the ID %q; see 'zalstore key list'", client.ErrAccessKeyNotFound, arguments[0])
+			} else if err != nil {
+				return err
+			}
+			return output.PrintLine(accessKeyResult{ID: id}, "Revoked access key %s in every cell", id)
 		}
 		key := newAccessKeyResult(keys[index])
 		preview := fmt.Sprintf("This permanently revokes access key %s (%q; read: %s; read-write: %s; allow: %s) and its "+

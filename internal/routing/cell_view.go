@@ -44,20 +44,15 @@ func getCompleteList(view *protocol.View) *protocol.CellList {
 	return view.CellList
 }
 
-// checkCell returns an error if the coordinator at address, which has sent view, is not in r.expectedCell.
+// checkCell returns an error if r.checkCellView refuses view, which the coordinator at address has sent.
 func (r *Router) checkCell(address string, view *protocol.View) error {
-	switch {
-	case r.expectedCell == nil || view.LeaderAddress == "":
-		return nil
-	case getCompleteList(view) == nil:
-		return protocol.Errorf(protocol.Code_NOT_LEADER,
-			"coordinator %s belongs to a cluster without cells, expected cell %d", address, *r.expectedCell)
-	case view.Cell != *r.expectedCell:
-		return protocol.Errorf(protocol.Code_NOT_LEADER,
-			"coordinator %s belongs to cell %d, expected cell %d", address, view.Cell, *r.expectedCell)
-	default:
+	if r.checkCellView == nil || view.LeaderAddress == "" {
 		return nil
 	}
+	if err := r.checkCellView(view); err != nil {
+		return protocol.Errorf(protocol.Code_NOT_LEADER, "coordinator %s %v", address, err)
+	}
+	return nil
 }
 
 // addAddresses makes the router poll addresses too, until a view replaces its members.

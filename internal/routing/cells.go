@@ -2,13 +2,18 @@ package routing
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
+
+// firstSeedWait is how long only the first seed can tell which clusters are the cells, unless their IDs are configured.
+const firstSeedWait = 250 * time.Millisecond
 
 // Cells discovers the cells of a cluster and their slots from the views of its routers, one for each cell. A cell is
 // one Raft group with its volumes. T is what the caller keeps for each. Cells is safe for concurrent use.
@@ -46,10 +51,12 @@ type cellEntry[T comparable] struct {
 func NewCells[T comparable](rpcClient *rpc.Client, seeds []Seed, newState func(*Router) T) *Cells[T] {
 	c := &Cells[T]{rpcClient: rpcClient, newState: newState, closed: make(chan struct{})}
 	c.nextChange.Store(new(make(chan struct{})))
+	c.current.Store(&Map[T]{})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for _, seed := range seeds {
 		c.addEntry(seed)
 	}
-	c.current.Store(&Map[T]{})
 	return c
 }
 
@@ -91,18 +98,45 @@ func (c *Cells[T]) GetMap() *Map[T] {
 	return c.current.Load()
 }
 
-// addEntry requires c.mutex, once c is shared.
+// addEntry requires c.mutex.
 func (c *Cells[T]) addEntry(seed Seed) *cellEntry[T] {
 	router := New(c.rpcClient, seed.Addresses)
 	router.PinCluster(seed.ClusterID)
 	if len(c.entries) > 0 {
-		router.expectedCell = &seed.Number
+		first, trustTime := c.entries[0].router, time.Now().Add(firstSeedWait)
+		router.checkCellView = func(view *protocol.View) error { return c.checkView(view, seed, first, trustTime) }
 	}
-	router.onCellViewChange = func() { close(*c.nextChange.Swap(new(make(chan struct{})))) }
+	router.onCellViewChange = func() {
+		close(*c.nextChange.Swap(new(make(chan struct{}))))
+		go c.GetMap() // Calls that are waiting for another cell may need the addresses in the view.
+	}
 	entry := &cellEntry[T]{router: router, state: c.newState(router), number: seed.Number}
 	c.entries = append(c.entries, entry)
 	router.RequestViews()
 	return entry
+}
+
+// checkView returns an error unless view comes from the cell of seed, which is not that of the router first. A seed
+// without a cluster ID must match a cell list, or else have waited until trustTime for one.
+func (c *Cells[T]) checkView(view *protocol.View, seed Seed, first *Router, trustTime time.Time) error {
+	switch {
+	case getCompleteList(view) == nil:
+		return fmt.Errorf("belongs to a cluster without cells, expected cell %d", seed.Number)
+	case view.Cell != seed.Number:
+		return fmt.Errorf("belongs to cell %d, expected cell %d", view.Cell, seed.Number)
+	case seed.ClusterID != 0:
+		return nil
+	}
+	list, firstView := c.current.Load().List, first.cellView.Load()
+	if list == nil && firstView != nil {
+		list = firstView.list
+	}
+	id := list.FindCell(seed.Number).GetClusterId()
+	if id == view.ClusterId || slices.Contains(view.PredecessorClusterIds, id) ||
+		list == nil && firstView == nil && time.Now().After(trustTime) {
+		return nil
+	}
+	return fmt.Errorf("belongs to cluster %016x, which no cell list has confirmed as cell %d", view.ClusterId, seed.Number)
 }
 
 // updateList verifies entries, and takes the newest list from their views. The first list is trusted, and every other
@@ -148,7 +182,9 @@ func (c *Cells[T]) selectMembers() (members []*cellEntry[T]) {
 		})
 		switch {
 		case index >= 0:
-			c.entries[index].router.addAddresses(record.CoordinatorAddresses)
+			if c.entries[index].router.addAddresses(record.CoordinatorAddresses); !c.entries[index].isVerified {
+				c.entries[index].router.RequestViews() // checkView may have refused one before the list was known.
+			}
 			members = append(members, c.entries[index])
 		case !c.isClosed():
 			members = append(members,

@@ -54,8 +54,8 @@ type Router struct {
 	volumes atomic.Pointer[VolumeTable]
 	// cellView comes from the same view as volumes, and is nil before the first.
 	cellView atomic.Pointer[cellView]
-	// expectedCell, if not nil, is the only cell whose views the router accepts. Its calls name that cell's cluster ID.
-	expectedCell *uint32
+	// checkCellView, if not nil, refuses the views of all cells but one. The router's calls name that cell's cluster ID.
+	checkCellView func(*protocol.View) error
 	// onCellViewChange, if not nil, must not block or call the router.
 	onCellViewChange func()
 	// lastLeader is the leader of the latest known term, even after calls have given up on it.

@@ -156,7 +156,10 @@ func (s *scenario) waitForEndState() {
 	s.t.Helper()
 	ctx := s.t.Context()
 	testcluster.WaitUntil(s.t, func() error {
-		err := errors.Join(history.AbortOpenUploads(ctx, s.directClient, bucket), history.CheckEndState(ctx, s.admin))
+		err := history.AbortOpenUploads(ctx, s.directClient, bucket)
+		for _, admin := range s.cellAdmins {
+			err = errors.Join(err, history.CheckEndState(ctx, admin))
+		}
 		if err != nil {
 			time.Sleep(time.Second) // Each check looks up every key.
 		}

@@ -32,6 +32,7 @@ type node = testcluster.Node
 // scenarioOptions configures startScenario. The default cluster has 3 coordinators, 6 volumes and 1 gateway.
 type scenarioOptions struct {
 	coordinatorCount, volumeCount   int
+	cellCount                       int
 	environment                     []string
 	seed                            uint64
 	bug                             faulthook.Bug
@@ -51,6 +52,8 @@ type scenario struct {
 	admin        *operator.Client
 	directClient *client.Client
 	directStore  history.ClientStore
+	// cellAdmins is indexed by cell number, and begins with admin.
+	cellAdmins []*operator.Client
 	// feed is nil without scenarioOptions.usesExpiryAndFeed.
 	feed *history.FeedReader
 	// violations holds the broken promises that the history alone does not show.
@@ -71,13 +74,17 @@ func startScenario(t *testing.T, options scenarioOptions) *scenario {
 	}
 	s.Cluster = testcluster.Start(t, testcluster.Options{
 		CoordinatorCount: options.coordinatorCount, VolumeCount: options.volumeCount, Executable: buildNode(t),
+		CellCount: options.cellCount,
 		Environment: slices.Concat(options.environment, hookVariables,
 			[]string{"ZALSTORE_DELETION_GRACE=1s", "ZALSTORE_CACHE_SIZE=1MiB"}),
 	})
 	for _, node := range s.GetNodes() {
 		node.Environment = hookVariables
 	}
-	s.admin, s.directClient = s.NewOperator(), s.NewClient()
+	for _, cell := range s.Manifest.ListCells() {
+		s.cellAdmins = append(s.cellAdmins, s.NewCellOperator(cell.Number))
+	}
+	s.admin, s.directClient = s.cellAdmins[0], s.NewClient()
 	require.NoError(t, s.directClient.CreateBucket(t.Context(), bucket))
 	s.directStore = history.NewClientStore(s.directClient, bucket)
 	s.stores = []history.Store{

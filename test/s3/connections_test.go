@@ -103,6 +103,7 @@ func (s *s3Suite) TestTruncatedBodyChangesNothing() {
 }
 
 func (s *s3Suite) TestIdleTransfersTimeOutAndSlowOnesDoNot() {
+	s.skipWithCells()
 	const idleTimeout = 2 * time.Second
 	video := testcluster.GenerateContent(32 << 20)
 	s.putObject("video", video)
@@ -134,6 +135,7 @@ func (s *s3Suite) TestIdleTransfersTimeOutAndSlowOnesDoNot() {
 
 // The stalled requests declare many times the gateway's buffer budget.
 func (s *s3Suite) TestStalledTransfersDoNotStarveOthers() {
+	s.skipWithCells()
 	const connectionCount, sentBytes = 2000, 1000
 	video := testcluster.GenerateContent(24 << 20)
 	s.putObject("video", video)

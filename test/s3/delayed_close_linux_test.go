@@ -46,6 +46,7 @@ func (l gatedListener) Accept() (net.Conn, error) {
 }
 
 func (s *s3Suite) TestWriteThatArrivesBeforeTheCloseOfItsConnectionUndoesNothing() {
+	s.skipWithCells()
 	knownbug.ExpectFailure(s.T(), knownbug.Bug{
 		Title: "An abandoned write can undo a later one if its connection's close is lost", Failure: "NoSuchKey",
 	})

@@ -33,7 +33,13 @@ func TestMain(m *testing.M) {
 }
 
 func TestS3(t *testing.T) {
-	suite.Run(t, new(s3Suite))
+	t.Parallel()
+	suite.Run(t, &s3Suite{cellCount: 1})
+}
+
+func TestS3WithCells(t *testing.T) {
+	t.Parallel()
+	suite.Run(t, &s3Suite{cellCount: 3})
 }
 
 // s3Suite shares one cluster among its tests, and gives each test a new bucket.
@@ -41,6 +47,7 @@ type s3Suite struct {
 	suite.Suite
 	*require.Assertions
 
+	cellCount     int
 	cluster       *testcluster.Cluster
 	store         *client.Client
 	plain, secure *testGateway
@@ -55,7 +62,7 @@ type s3Suite struct {
 
 func (s *s3Suite) SetupSuite() {
 	s.Assertions = s.Require()
-	s.cluster = testcluster.Start(s.T(), testcluster.Options{VolumeCount: 3})
+	s.cluster = testcluster.Start(s.T(), testcluster.Options{VolumeCount: 3, CellCount: s.cellCount})
 	s.store = s.cluster.NewClient()
 	certificate := fixture.GenerateCertificate(s.T())
 	s.plain = s.startGateway(gateway.Config{})
@@ -78,6 +85,13 @@ func (s *s3Suite) SetupSuite() {
 func (s *s3Suite) SetupTest() {
 	s.Assertions, s.ctx = s.Require(), s.T().Context()
 	s.bucket = s.createBucket()
+}
+
+// skipWithCells precedes a slow test whose subject is the same in every cell.
+func (s *s3Suite) skipWithCells() {
+	if s.cellCount > 1 {
+		s.T().Skip("TestS3 runs it")
+	}
 }
 
 func (s *s3Suite) createBucket() string {

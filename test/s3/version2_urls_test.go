@@ -118,6 +118,7 @@ func (s *s3Suite) TestRepeatedVersion2PutRevertsNoConcurrentTags() {
 }
 
 func (s *s3Suite) TestRetriedVersion2PutSucceedsAfterAChangeOfTags() {
+	s.skipWithCells()
 	knownbug.ExpectFailure(s.T(), knownbug.Bug{
 		Title:   "A retry of a Version 2 upload gets 403 once its object has changed",
 		Failure: "a Signature Version 2 URL cannot overwrite",

@@ -96,19 +96,25 @@ func countListedVersions(ctx context.Context, checkingClient *client.Client) (co
 func (s *simulation) compareVersionCounts(ctx context.Context, checkingClient *client.Client) error {
 	listed, listErr := countListedVersions(ctx, checkingClient)
 	info, infoErr := checkingClient.GetBucket(ctx, bucket)
-	result, checkErr := fsck.CheckCluster(ctx, s.admin, fsck.Options{
-		Scope: fsck.Scope{Prefixes: []fsck.Prefix{{Bucket: bucket}}}, OnProgress: func(string) {},
-	})
-	if err := errors.Join(listErr, infoErr, checkErr); err != nil {
+	if err := errors.Join(listErr, infoErr); err != nil {
 		return err
 	}
 	usage := versionCounts{
 		info.ObjectCount, info.Bytes,
 		int64(info.Noncurrent.ObjectCount), info.Noncurrent.Bytes, int64(info.Noncurrent.DeleteMarkerCount),
 	}
-	checked := versionCounts{
-		int64(result.KeyCount), int64(result.ObjectBytes),
-		int64(result.NoncurrentCount), int64(result.NoncurrentBytes), listed.markerCount,
+	checked := versionCounts{markerCount: listed.markerCount}
+	for _, cell := range s.cells {
+		result, err := fsck.CheckCluster(ctx, cell.admin, fsck.Options{
+			Scope: fsck.Scope{Prefixes: []fsck.Prefix{{Bucket: bucket}}}, OnProgress: func(string) {},
+		})
+		if err != nil {
+			return err
+		}
+		checked.currentCount += int64(result.KeyCount)
+		checked.currentBytes += int64(result.ObjectBytes)
+		checked.noncurrentCount += int64(result.NoncurrentCount)
+		checked.noncurrentBytes += int64(result.NoncurrentBytes)
 	}
 	if usage != listed || checked != listed {
 		return fmt.Errorf("usage is %+v and fsck has checked %+v, expected %+v", usage, checked, listed)

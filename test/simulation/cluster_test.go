@@ -10,6 +10,8 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/base/chunkcipher"
+	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -27,9 +29,13 @@ const (
 type cluster struct {
 	settings
 	*trace
-	fabric    *rpctest.Fabric
-	agreement agreementChecker
-	domains   domainChecker
+	fabric *rpctest.Fabric
+	cell   int
+	// rootKey is nil unless there are several cells, and furtherCells is empty except in cell 0.
+	rootKey      *chunkcipher.RootKey
+	furtherCells []*cluster
+	agreement    agreementChecker
+	domains      domainChecker
 	// processes includes the killed processes whose goroutines have not ended yet.
 	processes sync.WaitGroup
 
@@ -45,25 +51,38 @@ type cluster struct {
 	lostDomains []string
 }
 
+// startCluster returns cell 0. The further cells have yet to be added.
 func startCluster(settings settings, trace *trace, random generator) *cluster {
-	c := &cluster{
-		settings: settings, trace: trace, fabric: rpctest.NewFabric(), random: random, createdCounts: map[string]int{},
+	c := &cluster{settings: settings, trace: trace, fabric: rpctest.NewFabric(), random: random}
+	if settings.FurtherCellCount > 0 {
+		c.rootKey = chunkcipher.GenerateRootKey()
 	}
-	c.agreement.trace, c.domains.trace = trace, trace
+	for index := range settings.FurtherCellCount {
+		further := &cluster{
+			settings: settings, trace: trace, fabric: c.fabric, cell: index + 1, rootKey: c.rootKey, random: random.fork(),
+		}
+		further.startNodes()
+		c.furtherCells = append(c.furtherCells, further)
+	}
+	c.startNodes()
+	return c
+}
+
+func (c *cluster) startNodes() {
+	c.agreement.trace, c.domains.trace, c.createdCounts = c.trace, c.trace, map[string]int{}
 	var peers []string
-	for number := range settings.CoordinatorCount {
-		peers = append(peers, formatAddress(formatName("coordinator", number+1)))
+	for number := range c.CoordinatorCount {
+		peers = append(peers, formatAddress(manifest.FormatNodeName(c.cell, manifest.RoleCoordinator, number+1)))
 	}
-	for range settings.CoordinatorCount {
+	for range c.CoordinatorCount {
 		c.addCoordinator(peers)
 	}
-	for range settings.VolumeCount {
+	for range c.VolumeCount {
 		c.addVolume()
 	}
 	for _, added := range c.listNodes() {
 		added.endOutage()
 	}
-	return c
 }
 
 func formatName(role string, number int) string {
@@ -77,7 +96,7 @@ func formatAddress(name string) string {
 // newNode requires the mutex.
 func (c *cluster) newNode(role string) *node {
 	c.createdCounts[role]++
-	name := formatName(role, c.createdCounts[role])
+	name := manifest.FormatNodeName(c.cell, manifest.Role(role), c.createdCounts[role])
 	c.setBaseDelay(name, c.random)
 	return &node{
 		cluster: c, name: name, address: formatAddress(name), logger: c.newLogger(context.Background(), name),
@@ -99,7 +118,7 @@ func (c *cluster) addCoordinator(peers []string) *node {
 			FS: p.fs, DataDirectory: dataDirectory, Network: p.host, ListenAddress: added.address, Peers: peers,
 			Versions: c.getVersionLimits(), CacheBytes: metadataCacheBytes, LogRetentionBytes: c.LogRetentionBytes,
 			DeletionGrace: c.DeletionGrace, VolumeLostTimeout: c.VolumeLostTimeout, Logger: p.logger,
-			GetWallTime: added.wallClock.getTime, GetMonotonicTime: added.monotonicClock.getTime,
+			RootKey: c.rootKey, GetWallTime: added.wallClock.getTime, GetMonotonicTime: added.monotonicClock.getTime,
 			SetReadiness: func(cause error) { p.isReady.Store(cause == nil) },
 			InspectStore: func(store *metadata.Store) {
 				p.store.Store(store)
@@ -174,6 +193,9 @@ func (c *cluster) destroyNode(target *node) {
 }
 
 func (c *cluster) stop() {
+	for _, further := range c.furtherCells {
+		further.stop()
+	}
 	for _, running := range c.listNodes() {
 		running.beginOutage(wipeDisk)
 	}
@@ -211,6 +233,10 @@ func (c *cluster) newOperator() *operator.Client {
 // newClient completes config, in which the cache is off by default. The caller closes the client.
 func (c *cluster) newClient(config client.Config) *client.Client {
 	config.Coordinators, config.CacheBytes = c.listCoordinatorAddresses(), cmp.Or(config.CacheBytes, -1)
+	for _, further := range c.furtherCells {
+		config.OtherCells = append(config.OtherCells,
+			client.CellConfig{Number: further.cell, Coordinators: further.listCoordinatorAddresses()})
+	}
 	created, err := client.New(config)
 	if err != nil {
 		panic(err)

@@ -26,8 +26,10 @@ const reclamationTimeout = 4 * time.Minute
 // checkLeaks deletes everything, after which the cluster must hold nothing.
 func (s *simulation) checkLeaks() error {
 	// Most of the simulated time passes here, and each delayed heartbeat would cost a timer.
-	for _, member := range s.listNodes() {
-		s.fabric.SetDelay(member.name, rpctest.AnyHost, 0)
+	for _, cell := range s.cells {
+		for _, member := range cell.listNodes() {
+			s.fabric.SetDelay(member.name, rpctest.AnyHost, 0)
+		}
 	}
 	checkingClient := s.newCheckingClient()
 	defer checkingClient.Close()
@@ -37,9 +39,11 @@ func (s *simulation) checkLeaks() error {
 	if err != nil {
 		return fmt.Errorf("empty the bucket: %w", err)
 	}
-	for _, check := range []func(context.Context) error{s.checkVolumesAreEmpty, s.checkFilesAreRemoved,
-		s.checkRowsAreRemoved, s.checkFinalAgreement} {
-		if err := waitUntil(reclamationTimeout, check); err != nil {
+	for _, check := range []func(*simulation, context.Context) error{
+		(*simulation).checkVolumesAreEmpty, (*simulation).checkFilesAreRemoved, (*simulation).checkRowsAreRemoved,
+		(*simulation).checkFinalAgreement,
+	} {
+		if err := waitUntil(reclamationTimeout, s.checkEachCell(check)); err != nil {
 			return fmt.Errorf("reclamation: %w", err)
 		}
 	}

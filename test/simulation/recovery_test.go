@@ -35,7 +35,9 @@ func (s *simulation) checkRecovery() error {
 	checkingClient := s.newCheckingClient()
 	defer checkingClient.Close()
 	store := history.NewClientStore(checkingClient, bucket)
-	checkService := func(ctx context.Context) error { return s.checkService(ctx, store) }
+	checkService := s.checkEachCell(func(cell *simulation, ctx context.Context) error {
+		return cell.checkService(ctx, store)
+	})
 	err := waitUntil(serviceTimeout, checkService)
 	if s.isBlockedByDestroyedWitnesses(err) {
 		err = errors.Join(s.resumeWithoutWitnesses(), waitUntil(serviceTimeout, checkService))
@@ -44,11 +46,21 @@ func (s *simulation) checkRecovery() error {
 		return fmt.Errorf("service: %w", err)
 	}
 	s.logger.Info("service has resumed")
-	if err := waitUntil(repairTimeout, s.checkRepair); err != nil {
+	if err := waitUntil(repairTimeout, s.checkEachCell((*simulation).checkRepair)); err != nil {
 		return fmt.Errorf("repair: %w", err)
 	}
 	s.logger.Info("repair has finished")
 	return s.checkBucket(checkingClient)
+}
+
+// checkEachCell returns a check that passes if check does in every cell.
+func (s *simulation) checkEachCell(check func(*simulation, context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) (err error) {
+		for _, cell := range s.cells {
+			err = errors.Join(err, check(cell, ctx))
+		}
+		return err
+	}
 }
 
 func (s *simulation) checkService(ctx context.Context, store history.Store) error {

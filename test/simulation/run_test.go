@@ -31,6 +31,8 @@ type simulation struct {
 	// resumptions runs one resumeIfBlocked at a time, and resumptionCount counts those that were needed.
 	resumptions     singleflight.Group
 	resumptionCount atomic.Int64
+	// cells is indexed by cell number, and begins with the simulation that runs the rounds. All share its workload.
+	cells []*simulation
 }
 
 func runScenario(t *testing.T, scenario scenario) map[string]int {
@@ -57,7 +59,9 @@ func runSimulation(
 	synctest.Test(t, func(*testing.T) {
 		s = startSimulation(settings, random)
 		defer s.stop()
-		defer s.admin.Close()
+		for _, cell := range s.cells {
+			defer cell.admin.Close()
+		}
 		if err := run(s); err != nil {
 			s.reportViolation("%w", err)
 		}
@@ -76,10 +80,16 @@ func runSimulation(
 func startSimulation(settings settings, random generator) *simulation {
 	c, recorder := startCluster(settings, newTrace(), random.fork()), history.NewRecorder()
 	c.setBaseDelay("operator", random)
-	return &simulation{
-		cluster: c, logger: c.newLogger(context.Background(), "simulation"), admin: c.newOperator(),
-		recorder: recorder, workload: newWorkload(c, recorder, random),
+	logger, workload := c.newLogger(context.Background(), "simulation"), newWorkload(c, recorder, random)
+	var cells []*simulation
+	for _, cell := range append([]*cluster{c}, c.furtherCells...) {
+		cells = append(cells,
+			&simulation{cluster: cell, logger: logger, admin: cell.newOperator(), recorder: recorder, workload: workload})
 	}
+	for _, cell := range cells {
+		cell.cells = cells
+	}
+	return cells[0]
 }
 
 func (s *simulation) waitUntilFormed() error {
@@ -114,9 +124,13 @@ func (s *simulation) runRound(round round, random generator) error {
 	defer s.workload.wait()
 	var faults sync.WaitGroup
 	defer faults.Wait()
-	bound := newFaultBound(s.cluster)
+	var bounds []*faultBound
+	for _, cell := range s.cells {
+		bounds = append(bounds, newFaultBound(cell.cluster))
+	}
 	for _, scheduled := range round.faults {
-		faults.Go(func() { s.runFault(scheduled, bound) })
+		cell := s.selectCell(scheduled)
+		faults.Go(func() { s.cells[cell].runFault(scheduled, bounds[cell]) })
 	}
 	if err := s.createBucket(); err != nil {
 		return fmt.Errorf("create the bucket: %w", err)

@@ -9,6 +9,8 @@ import (
 // settings are the sizes and timeouts of one simulated cluster.
 type settings struct {
 	CoordinatorCount, VolumeCount int
+	// FurtherCellCount cells follow cell 0, with the same settings.
+	FurtherCellCount int
 	// FailureDomainCount is 0 if each volume is a domain of its own.
 	FailureDomainCount               int
 	SegmentBytes, LogRetentionBytes  int64
@@ -45,8 +47,12 @@ type round struct {
 type scheduledFault struct {
 	kind             faultKind
 	offset, duration time.Duration
-	// seed selects the fault's targets and parameters.
+	// seed selects the fault's cell, targets and parameters.
 	seed uint64
+}
+
+func (s settings) selectCell(fault scheduledFault) int {
+	return int(fault.seed % uint64(s.FurtherCellCount+1))
 }
 
 func generateScenario(seed uint64) scenario {
@@ -108,8 +114,8 @@ func (s scenario) String() string {
 	for index, round := range s.rounds {
 		fmt.Fprintf(&text, "round %d, %.3f s:\n", index+1, round.duration.Seconds())
 		for _, fault := range round.faults {
-			fmt.Fprintf(&text, "  at %6.3f s for %6.3f s: %s\n",
-				fault.offset.Seconds(), fault.duration.Seconds(), fault.kind.name)
+			fmt.Fprintf(&text, "  at %6.3f s for %6.3f s in cell %d: %s\n",
+				fault.offset.Seconds(), fault.duration.Seconds(), s.selectCell(fault), fault.kind.name)
 		}
 	}
 	return text.String()

@@ -13,6 +13,9 @@ import (
 	"github.com/zalvora/zalstore/internal/slot"
 )
 
+// copyWarningAge is that of the alert ZalstoreSlotCopiesKept.
+const copyWarningAge = 24 * time.Hour
+
 // States of a cell, besides StateDown.
 const (
 	StateHealthy  State = "healthy"
@@ -97,13 +100,22 @@ func describeMisownedSlots(r *Report) string {
 	}
 }
 
+// describeOldCopies takes the age of a released copy from the move that its owner has recorded.
 func describeOldCopies(r *Report) string {
+	var recent slot.Set
+	for _, cell := range r.Cells {
+		for _, slots := range cell.slots.GetRanges() {
+			if slots.Phase.IsReadable() && time.Since(time.UnixMilli(slots.OfferedUnixMs)) < copyWarningAge {
+				recent = recent.Union(slots.GetSlots())
+			}
+		}
+	}
 	var lines []string
 	for _, cell := range r.Cells {
 		released := cell.slots.SelectSlots(func(phase protocol.SlotPhase) bool {
 			return phase == protocol.SlotPhase_SLOT_RELEASED
 		})
-		if count := released.Len(); count > 0 {
+		if count := released.Subtract(recent).Len(); count > 0 {
 			lines = append(lines, fmt.Sprintf("cell %d keeps a copy of %s", cell.Number, english.Plural(count, "slot", "")))
 		}
 	}
