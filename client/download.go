@@ -15,9 +15,8 @@ const (
 	// Objects up to maxCachedObjectBytes are read in whole chunks and cached. Of larger ones only the popular
 	// segments are cached, so a video does not evict photos.
 	maxCachedObjectBytes = protocol.MaxChunkBytes
-	// streamSegmentBytes is the unit in which larger objects are read. It delays other reads on its connection little.
-	streamSegmentBytes = 1 << 20
-	maxReadAheadDepth  = 16
+	streamSegmentBytes   = protocol.StreamUnitBytes
+	maxReadAheadDepth    = 16
 	// slowConsumeTime is the time per segment from which a consumer's read-ahead shrinks.
 	slowConsumeTime = 100 * time.Millisecond
 	// slowReadTime is the duration of a segment's read from which read-ahead only lengthens the queue of a slow link.

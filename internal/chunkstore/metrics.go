@@ -25,7 +25,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		}),
 		directReadBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "zalstore_volume_direct_read_bytes_total",
-			Help: "Bytes of large replicas that were read whole from the disk, because no cache held them.",
+			Help: "Bytes of large replicas that were read past the page cache, because no cache held them.",
 		}),
 		compactedBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "zalstore_volume_compacted_bytes_total", Help: "Bytes of records that compaction has copied.",

@@ -139,7 +139,7 @@ func (g *segment) decodeEntryFooter(entry index.Entry, encoded []byte) (footer, 
 // readVerified reads a whole replica and updates its state. The footer is set, even after an error, if it is intact.
 func (s *Store) readVerified(id protocol.TransactionID) (loadedRecord, error) {
 	record, err := s.readReplica(id, wholePayload, readUncached)
-	s.readCache.Remove(record.entry.Location) // A reported mismatch may come from a faulty read that was cached.
+	s.removeFromReadCache(record.entry) // A reported mismatch may come from a faulty read that was cached.
 	if errors.Is(err, ErrReadFailed) {
 		// The footer names the owner, so a bad sector elsewhere is repaired without an audit.
 		described, footerErr := s.readReplica(id, noPayload, readUncached)

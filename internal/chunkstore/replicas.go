@@ -31,7 +31,7 @@ func (s *Store) Remove(ids []protocol.TransactionID) {
 	for _, id := range ids {
 		if entry := s.index.Get(id); entry.State != index.Absent {
 			s.addGarbage(entry)
-			s.readCache.Remove(entry.Location)
+			s.removeFromReadCache(entry)
 			delete(s.auditRequestedIDs, id)
 			s.index.Set(index.Entry{TransactionID: id, State: index.Absent})
 		}

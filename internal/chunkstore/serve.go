@@ -15,8 +15,8 @@ func (s *Store) Read(request *protocol.ReadRequest) (*buffer.Buffer, protocol.Bl
 	return s.readBlocks(request, readCached)
 }
 
-// TryRead is Read that never waits for the disk. It returns nil unless the replica is small or requested whole, and
-// is in memory. Read then gives the answer or the error.
+// TryRead is Read that never waits for the disk. It returns nil unless the replica is small or requested in a piece that
+// the read cache holds, and is in memory. Read then gives the answer or the error.
 func (s *Store) TryRead(request *protocol.ReadRequest) (*buffer.Buffer, protocol.BlockChecksums) {
 	if request.IsUncached {
 		return nil, nil
@@ -57,8 +57,8 @@ func selectBlocks(entry index.Entry, request *protocol.ReadRequest) (extent, err
 	return selection, nil
 }
 
-// loadBlocks reads a whole large payload past the page cache. Small payloads and ranges, which are mostly parts of
-// videos, use it (journal/direct-reads.md).
+// loadBlocks reads a whole large payload, or one of its stream units, past the page cache. Small payloads and other
+// ranges use it (journal/direct-reads.md).
 func (s *Store) loadBlocks(
 	source *segment, entry index.Entry, request *protocol.ReadRequest, mode readMode,
 ) (loadedRecord, error) {
@@ -67,9 +67,10 @@ func (s *Store) loadBlocks(
 		return loadedRecord{}, err
 	}
 	size := int(selection.end - selection.start)
-	isWhole := size == int(entry.PayloadBytes)
-	cached := s.findCachedRecord(entry)
-	if cached.payload != nil && isWhole {
+	isCacheable := size == int(entry.PayloadBytes) ||
+		size > maxSmallPayloadBytes && selection == getStreamUnit(entry, selection.start)
+	cached, cachedPart := s.findCachedRecord(entry, selection)
+	if cached.payload != nil && cachedPart == selection {
 		return cached, nil
 	}
 	defer cached.payload.Release()
@@ -81,16 +82,16 @@ func (s *Store) loadBlocks(
 	switch {
 	case entry.PayloadBytes > maxSmallPayloadBytes && mode == readResident:
 		return loadedRecord{}, errNotResident
-	case entry.PayloadBytes <= maxSmallPayloadBytes, cached.payload == nil && !isWhole && !request.IsCiphertext:
+	case entry.PayloadBytes <= maxSmallPayloadBytes, cached.payload == nil && !isCacheable && !request.IsCiphertext:
 		return source.readRecord(entry, selection, mode)
 	case cached.payload != nil:
 		record.payload = getBuffer(size)
-		copy(record.payload.Bytes(), cached.payload.Bytes()[selection.start:])
-	case isWhole:
+		copy(record.payload.Bytes(), cached.payload.Bytes()[selection.start-cachedPart.start:])
+	case isCacheable:
 		record.payload = getBuffer(size)
-		if record.footer, err = source.readWholePayload(entry, record.payload.Bytes()); err == nil {
+		if record.footer, err = source.readPayloadDirectly(entry, selection.start, record.payload.Bytes()); err == nil {
 			s.metrics.directReadBytes.Add(float64(size))
-			s.readCache.Add(entry.Location, record.payload, record.footer)
+			s.readCache.Add(readCacheKey{entry.Location, selection}, record.payload, record.footer)
 		}
 	default:
 		record.payload = getBuffer(size)
@@ -103,24 +104,17 @@ func (s *Store) loadBlocks(
 	return record, nil
 }
 
-// findCachedRecord returns a reference to the whole payload of entry, or a record without payload.
-func (s *Store) findCachedRecord(entry index.Entry) (record loadedRecord) {
-	if entry.PayloadBytes <= maxSmallPayloadBytes || entry.State == index.Damaged {
-		return record
+// readPayloadDirectly fills destination from payloadOffset on with one direct read. Both are aligned to pages, except
+// for the end of the payload. The pages with the footer go to another buffer, because destination may have to hold
+// nothing but ciphertext.
+func (g *segment) readPayloadDirectly(entry index.Entry, payloadOffset int64, destination []byte) (footer, error) {
+	start, pageBytes := int64(entry.Offset)+payloadOffset, roundDownToPage(int64(len(destination)))
+	if start+int64(len(destination)) < entry.GetFooterOffset() {
+		if readBytes, err := g.file.ReadUncached(start, destination); readBytes < len(destination) {
+			return footer{}, g.newShortReadError(start, err)
+		}
+		return g.readFooter(entry)
 	}
-	if record.payload, record.footer = s.readCache.Get(entry.Location); record.payload != nil {
-		return record
-	}
-	if record.payload, record.footer = s.writeCache.get(entry.TransactionID); record.payload != nil {
-		s.readCache.Add(entry.Location, record.payload, record.footer)
-	}
-	return record
-}
-
-// readWholePayload makes one direct read. The pages with the footer go to another buffer, because destination may have
-// to hold nothing but ciphertext.
-func (g *segment) readWholePayload(entry index.Entry, destination []byte) (footer, error) {
-	start, pageBytes := int64(entry.Offset), roundDownToPage(int64(len(destination)))
 	tail := buffer.Get(int(roundUpToPage(entry.GetEndOffset() - start - pageBytes)))
 	defer tail.Release()
 	readBytes, err := g.file.ReadUncached(start, destination[:pageBytes], tail.Bytes())
@@ -129,6 +123,16 @@ func (g *segment) readWholePayload(entry index.Entry, destination []byte) (foote
 	}
 	copiedBytes := copy(destination[pageBytes:], tail.Bytes())
 	return g.decodeEntryFooter(entry, tail.Bytes()[copiedBytes:][:entry.FooterBytes])
+}
+
+// readFooter avoids a blocking system call if the page cache has the footer, as it does after a replica's first range.
+func (g *segment) readFooter(entry index.Entry) (footer, error) {
+	record, err := g.readRecord(entry, noPayload, readResident)
+	if err != nil {
+		record, err = g.readRecord(entry, noPayload, readCached)
+	}
+	record.payload.Release()
+	return record.footer, err
 }
 
 // readPayloadRange fills destination from payloadOffset on, with as many disk reads as readRecord makes.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
@@ -41,6 +42,44 @@ func TestReadCacheServesAReplicaUntilItIsVerifiedOrRemoved(t *testing.T) {
 	store.Remove([]protocol.TransactionID{1})
 	store.requireNoReplica(1)
 	require.Zero(t, store.readCache.GetUsedBytes())
+}
+
+func TestReadCacheServesTheStreamUnitsOfALargeReplica(t *testing.T) {
+	const size, blocksPerUnit = 2*protocol.StreamUnitBytes + 100_000, protocol.StreamUnitBytes / protocol.BlockBytes
+	for _, fs := range []disk.FS{disktest.New(), disk.OS} {
+		store := openStoreWithOptions(t, Options{FS: fs, Directory: t.TempDir(), ReadCacheBytes: 16 << 20})
+		store.mustStage(1, size)
+		content := newPayload(1, size)
+		requireBlocks := func(read func(*protocol.ReadRequest) *buffer.Buffer, firstBlock, blockCount uint32) {
+			actual := read(&protocol.ReadRequest{TransactionId: 1, FirstBlock: firstBlock, BlockCount: blockCount})
+			defer actual.Release()
+			expected := content[firstBlock*protocol.BlockBytes : min((firstBlock+blockCount)*protocol.BlockBytes, size)]
+			require.True(t, bytes.Equal(expected, actual.Bytes()), "%d blocks from block %d", blockCount, firstBlock)
+		}
+		read := func(request *protocol.ReadRequest) *buffer.Buffer {
+			blocks, checksums, err := store.Read(request)
+			require.NoError(t, err)
+			require.Equal(t, protocol.NewBlockChecksums(content, nil), checksums)
+			return blocks
+		}
+		readFromCache := func(request *protocol.ReadRequest) *buffer.Buffer {
+			blocks, _ := store.TryRead(request)
+			return blocks
+		}
+		for unitIndex := range uint32(3) {
+			requireBlocks(read, unitIndex*blocksPerUnit, blocksPerUnit)
+			requireBlocks(readFromCache, unitIndex*blocksPerUnit, blocksPerUnit)
+			requireBlocks(read, unitIndex*blocksPerUnit+1, 3)
+			requireBlocks(read, unitIndex*blocksPerUnit+1, blocksPerUnit)
+		}
+		_, err := store.Verify(1)
+		require.NoError(t, err)
+		require.Zero(t, store.readCache.GetUsedBytes())
+
+		requireBlocks(read, blocksPerUnit, blocksPerUnit)
+		store.Remove([]protocol.TransactionID{1})
+		require.Zero(t, store.readCache.GetUsedBytes())
+	}
 }
 
 func TestConcurrentReadsOfARealDiskThroughASmallCache(t *testing.T) {

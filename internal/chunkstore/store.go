@@ -67,7 +67,7 @@ type Store struct {
 	pacer         *pacer.Pacer
 	getWallTime   func() time.Time
 	// readCache is never stale, because no location is used twice.
-	readCache *buffer.Cache[index.Location, footer]
+	readCache *buffer.Cache[readCacheKey, footer]
 
 	// syncRequests carries the channel for the result of each waiting Sync.
 	syncRequests chan chan<- error
@@ -107,7 +107,7 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 		writeCache: writeCache{
 			capacityBytes: int(options.WriteCacheBytes), records: map[protocol.TransactionID]cachedRecord{},
 		},
-		readCache:      buffer.NewCache[index.Location, footer](options.ReadCacheBytes),
+		readCache:      buffer.NewCache[readCacheKey, footer](options.ReadCacheBytes),
 		syncRequests:   make(chan chan<- error),
 		longTailSignal: async.NewSignal(),
 		stopped:        make(chan struct{}),

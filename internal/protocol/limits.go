@@ -4,7 +4,10 @@ package protocol
 const (
 	RequestIDBytes = 16
 	MaxChunkBytes  = 8 << 20
-	MaxKeyBytes    = 1024
+	// StreamUnitBytes is the aligned unit in which a client reads the chunks of a large object, and in which volumes cache
+	// them. It delays other reads on its connection little.
+	StreamUnitBytes = 1 << 20
+	MaxKeyBytes     = 1024
 	// MaxHeaderBytes bounds the names and values of all headers of an object together.
 	MaxHeaderBytes = 8 << 10
 	// MaxTagBytes bounds TagsHeader instead, from cluster version 2. It holds 10 tags of 384 characters that take 12
