@@ -35,6 +35,9 @@ type clientConnection struct {
 	readCount        atomic.Uint64
 	lastCallID       atomic.Uint64
 	calls            callTable
+	// hasCancelledCall makes the connection ping once it is idle. The request may be unacknowledged, and TCP would then
+	// back off for as long as a partition lasts, and delay the first call after it.
+	hasCancelledCall atomic.Bool
 	// refusal is the first sign that the connection leads to the wrong node. It belongs to readReplies.
 	refusal *WrongPeerError
 }
@@ -141,7 +144,7 @@ func (c *clientConnection) monitorPeer(ctx context.Context, pingPhase time.Time)
 		previousCallID = lastCallID
 		if progress := c.readCount.Load() + c.writer.writtenSliceCount.Load(); progress != previousProgress {
 			previousProgress, silentIntervals = progress, 0
-		} else if isInUse || silentIntervals > 0 {
+		} else if c.hasCancelledCall.Swap(false) || isInUse || silentIntervals > 0 {
 			silentIntervals++
 			_ = c.writer.enqueue(frameHeader{kind: kindPing}, nil, nil)
 		}

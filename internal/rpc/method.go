@@ -75,6 +75,9 @@ func (c Call) Cancel() bool {
 		return false
 	}
 	_, wasPending := c.connection.removeCall(c.id)
+	if wasPending {
+		c.connection.hasCancelledCall.Store(true)
+	}
 	return wasPending
 }
 

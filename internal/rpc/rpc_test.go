@@ -154,6 +154,21 @@ func TestSilentPeerFailsCallAndReconnects(t *testing.T) {
 	})
 }
 
+func TestIdleConnectionWithCancelledCallIsClosedDuringPartition(t *testing.T) {
+	runOnFabric(t, func(t *testing.T, fabric *rpctest.Fabric, _ *rpc.Server, peer rpc.Peer) {
+		_, err := methodEcho.Call(t.Context(), peer, &protocol.Header{})
+		require.NoError(t, err)
+		fabric.Isolate("server")
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, err = methodEcho.Call(ctx, peer, &protocol.Header{})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		time.Sleep(10 * time.Second)
+		_, err = methodEcho.Call(t.Context(), peer, &protocol.Header{})
+		require.ErrorIs(t, err, rpc.ErrNotSent, "the call must need a new connection")
+	})
+}
+
 func TestSlowHandlerKeepsConnection(t *testing.T) {
 	runOnFabric(t, func(t *testing.T, _ *rpctest.Fabric, server *rpc.Server, peer rpc.Peer) {
 		methodControl.Handle(server, func(context.Context, *protocol.Header) (*protocol.Empty, error) {
