@@ -100,6 +100,13 @@ func selectVolumesOf(getWork func() *copyWork) func(placement.ChunkVolumes) bool
 func (c *copier) runScanPass(
 	ctx context.Context, reason string, isSelected func(placement.ChunkVolumes) bool, plan planner,
 ) passResult {
+	return c.runLimitedScanPass(ctx, reason, isSelected, plan, nil)
+}
+
+// runLimitedScanPass is runScanPass whose moves also wait for limiter, unless that is nil.
+func (c *copier) runLimitedScanPass(
+	ctx context.Context, reason string, isSelected func(placement.ChunkVolumes) bool, plan planner, limiter *copyLimiter,
+) passResult {
 	return c.runPipeline(ctx, reason, func(p *pipeline) error {
 		return c.copyScanner.RunCycle(ctx, metadata.ScanJob{
 			Select: isSelected,
@@ -108,6 +115,11 @@ func (c *copier) runScanPass(
 				return nil, nil
 			},
 			Visit: func(owner *protocol.Owner, chunk *protocol.Chunk) error {
+				if limiter != nil && len(plan(c.config.Liveness.GetSnapshot(), owner, chunk)) > 0 {
+					if err := limiter.admitCopies(ctx, 1); err != nil {
+						return err
+					}
+				}
 				p.submitChunk(ctx, owner, chunk, plan)
 				return nil
 			},

@@ -11,6 +11,10 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
+// initialSeparationsPerSecond lets the pacers find the spare capacity from below. These chunks have all their replicas,
+// and a zone's return finds the other two at their highest load (journal/zones.md).
+const initialSeparationsPerSecond = 250
+
 // hasEnoughDomains reports whether no chunk needs to share a failure domain.
 func hasEnoughDomains(volumes *liveness.Snapshot) bool {
 	return placement.CanSeparate(protocol.PutLayout, volumes.Domains.Count())
@@ -29,7 +33,7 @@ func canShareChunk(store *metadata.Store, volumes *liveness.Snapshot, ids volume
 func (c *copier) findSeparationWork() copyWork {
 	shared, volumes := c.config.Store.GetSharedChunks(), c.config.Liveness.GetSnapshot()
 	isInService := func(volume *liveness.Volume) bool {
-		return volume.IsServing && volume.IsActive()
+		return volume.IsServing && volume.IsActive() && !volume.IsReconnecting
 	}
 	if !shared.IsCounted || shared.Count == 0 ||
 		!placement.CanSeparate(protocol.PutLayout, volumes.CountDomains(isInService)) {
@@ -40,7 +44,9 @@ func (c *copier) findSeparationWork() copyWork {
 
 func (c *copier) runSeparationPass(ctx context.Context, _ func() *copyWork) (repeatsAtOnce bool) {
 	recount := c.startRecount()
-	result := c.runScanPass(ctx, "shared failure domain", recount.countIfShared, planSeparation)
+	limiter := newCopyLimiter(c.config.Store.GetPacer().GetSlowdown)
+	limiter.limiter.SetLimit(initialSeparationsPerSecond)
+	result := c.runLimitedScanPass(ctx, "shared failure domain", recount.countIfShared, planSeparation, limiter)
 	// The logged count is an upper bound, which only a scan can lower to the number of chunks that exist.
 	if result.movedCount == 0 && result.hasSeenAllChunks && recount.foundCount.Load() < recount.initial.Count {
 		c.logFailure(ctx, c.logRecount(ctx, recount), "count of the chunks that share a domain was not logged")
