@@ -17,7 +17,7 @@ func getStreamUnit(entry index.Entry, payloadOffset int64) extent {
 	return extent{start: start, end: min(start+protocol.StreamUnitBytes, int64(entry.PayloadBytes))}
 }
 
-// findCachedRecord returns a reference to a part of entry's payload that contains selection, or a record without payload.
+// findCachedRecord returns a reference to a part of the payload that contains selection, or a record without payload.
 func (s *Store) findCachedRecord(entry index.Entry, selection extent) (record loadedRecord, part extent) {
 	if entry.PayloadBytes <= maxSmallPayloadBytes || entry.State == index.Damaged {
 		return record, part

@@ -15,8 +15,8 @@ func (s *Store) Read(request *protocol.ReadRequest) (*buffer.Buffer, protocol.Bl
 	return s.readBlocks(request, readCached)
 }
 
-// TryRead is Read that never waits for the disk. It returns nil unless the replica is small or requested in a piece that
-// the read cache holds, and is in memory. Read then gives the answer or the error.
+// TryRead is Read that never waits for the disk. It returns nil unless the replica is small or requested in a piece
+// that the read cache holds, and is in memory. Read then gives the answer or the error.
 func (s *Store) TryRead(request *protocol.ReadRequest) (*buffer.Buffer, protocol.BlockChecksums) {
 	if request.IsUncached {
 		return nil, nil

@@ -10,24 +10,15 @@ import (
 	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
-type objectEntry struct {
-	Key               exactText
-	LastModified      string
-	ETag              string
-	ChecksumAlgorithm string `xml:",omitempty"`
-	ChecksumType      string `xml:",omitempty"`
-	Size              int64
-	Owner             *owner
-	StorageClass      string
-}
-
 // objectPage is the part of the result that the two operations that list objects have in common.
 type objectPage struct {
 	Name    string
 	MaxKeys int
 	listing
 
-	entries []objectEntry
+	// entries is the XML of entryCount objects.
+	entries    []byte
+	entryCount int
 	// nextStartAfter is empty on the last page.
 	nextStartAfter string
 }
@@ -46,33 +37,24 @@ func (h *handler) readObjectPage(r *request, startAfter string, objectOwner *own
 	if err != nil {
 		return objectPage{}, err
 	}
-	page := objectPage{
-		Name: r.bucket, MaxKeys: parsed.options.Limit, listing: parsed, entries: make([]objectEntry, len(stored.Objects)),
-	}
+	page := objectPage{Name: r.bucket, MaxKeys: parsed.options.Limit, listing: parsed, entryCount: len(stored.Objects)}
 	page.setPage(stored.CommonPrefixes, stored.IsTruncated)
 	if stored.IsTruncated {
 		page.nextStartAfter = stored.NextStartAfter
 	}
-	for index, object := range stored.Objects {
-		page.entries[index] = page.newObjectEntry(object, objectOwner)
+	writer := page.newEntryWriter(len(stored.Objects))
+	for index := range stored.Objects {
+		writer.writeObject(&stored.Objects[index], objectOwner)
 	}
+	page.entries = writer.encoded
 	return page, nil
-}
-
-func (l *listing) newObjectEntry(object client.ObjectInfo, objectOwner *owner) objectEntry {
-	return objectEntry{
-		Key: l.encodeKey(object.Key), LastModified: formatXMLTime(object.Modified), ETag: quoteETag(object.ETag),
-		ChecksumAlgorithm: object.Checksum.Algorithm,
-		ChecksumType:      formatChecksumType(object.Checksum.Algorithm, object.Checksum.IsComposite),
-		Size:              object.Size, Owner: objectOwner, StorageClass: standardStorageClass,
-	}
 }
 
 type listObjectsV1Result struct {
 	objectPage
 	Marker     exactText
 	NextMarker exactText `xml:",omitempty"`
-	Contents   []objectEntry
+	Contents   []byte    `xml:",innerxml"`
 }
 
 func (h *handler) listObjectsV1(r *request) error {
@@ -93,7 +75,7 @@ type listObjectsV2Result struct {
 	StartAfter            exactText `xml:",omitempty"`
 	ContinuationToken     string    `xml:",omitempty"`
 	NextContinuationToken string    `xml:",omitempty"`
-	Contents              []objectEntry
+	Contents              []byte    `xml:",innerxml"`
 }
 
 // listObjectsV2 uses the last entry of a page, in base64, as the continuation token, so any gateway can continue.
@@ -115,7 +97,7 @@ func (h *handler) listObjectsV2(r *request) error {
 		return err
 	}
 	return r.sendResult("ListBucketResult", listObjectsV2Result{
-		objectPage: page, KeyCount: len(page.entries) + len(page.CommonPrefixes), StartAfter: page.encodeKey(startAfter),
+		objectPage: page, KeyCount: page.entryCount + len(page.CommonPrefixes), StartAfter: page.encodeKey(startAfter),
 		ContinuationToken: token, NextContinuationToken: base64.RawURLEncoding.EncodeToString([]byte(page.nextStartAfter)),
 		Contents: page.entries,
 	})

@@ -1,29 +1,8 @@
 package gateway
 
 import (
-	"encoding/xml"
-
 	"github.com/zalvora/zalstore/client"
 )
-
-type versionFields struct {
-	VersionID client.VersionID `xml:"VersionId"`
-	IsLatest  bool
-}
-
-type versionEntry struct {
-	XMLName xml.Name `xml:"Version"`
-	objectEntry
-	versionFields
-}
-
-type deleteMarkerEntry struct {
-	XMLName      xml.Name `xml:"DeleteMarker"`
-	Key          exactText
-	LastModified string
-	Owner        *owner
-	versionFields
-}
 
 type listVersionsResult struct {
 	Name    string
@@ -34,7 +13,7 @@ type listVersionsResult struct {
 	NextKeyMarker       exactText        `xml:",omitempty"`
 	NextVersionIDMarker client.VersionID `xml:"NextVersionIdMarker,omitempty"`
 	// Entries mixes both kinds, because only their order tells which of two versions of one second is newer.
-	Entries []any
+	Entries []byte `xml:",innerxml"`
 }
 
 func (h *handler) listObjectVersions(r *request) error {
@@ -60,19 +39,10 @@ func (h *handler) listObjectVersions(r *request) error {
 		NextKeyMarker: parsed.encodeKey(page.NextStartAfter), NextVersionIDMarker: page.NextStartAfterVersionID,
 	}
 	result.setPage(page.CommonPrefixes, page.IsTruncated)
-	for _, version := range page.Versions {
-		result.Entries = append(result.Entries, parsed.newVersionEntry(version))
+	writer := parsed.newEntryWriter(len(page.Versions))
+	for index := range page.Versions {
+		writer.writeVersion(&page.Versions[index])
 	}
+	result.Entries = writer.encoded
 	return r.sendResult("ListVersionsResult", result)
-}
-
-func (l *listing) newVersionEntry(version client.VersionInfo) any {
-	object := l.newObjectEntry(version.ObjectInfo, clusterOwner)
-	fields := versionFields{version.VersionID, version.IsLatest}
-	if version.IsDeleteMarker {
-		return deleteMarkerEntry{
-			Key: object.Key, LastModified: object.LastModified, Owner: object.Owner, versionFields: fields,
-		}
-	}
-	return versionEntry{objectEntry: object, versionFields: fields}
 }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 const (
@@ -31,18 +32,30 @@ func (e xmlElement) MarshalXML(encoder *xml.Encoder, _ xml.StartElement) error {
 type exactText string
 
 func (t exactText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error {
-	var escaped strings.Builder
-	escaped.Grow(len(t))
-	for _, character := range t {
-		if isForbiddenInXML(character) || strings.ContainsRune("&<>\t\n\r", character) {
-			fmt.Fprintf(&escaped, "&#x%X;", character)
+	return encoder.EncodeElement(struct {
+		Text []byte `xml:",innerxml"`
+	}{appendExactText(nil, string(t))}, start)
+}
+
+// appendExactText appends text as the content of an exactText.
+func appendExactText(destination []byte, text string) []byte {
+	plainBytes := 0
+	for plainBytes < len(text) && isPlainASCII(text[plainBytes]) {
+		plainBytes++
+	}
+	destination = append(destination, text[:plainBytes]...)
+	for _, character := range text[plainBytes:] {
+		if character < utf8.RuneSelf && !isPlainASCII(byte(character)) || isForbiddenInXML(character) {
+			destination = fmt.Appendf(destination, "&#x%X;", character)
 		} else {
-			escaped.WriteRune(character)
+			destination = utf8.AppendRune(destination, character)
 		}
 	}
-	return encoder.EncodeElement(struct {
-		Text string `xml:",innerxml"`
-	}{escaped.String()}, start)
+	return destination
+}
+
+func isPlainASCII(character byte) bool {
+	return ' ' <= character && character < utf8.RuneSelf && character != '&' && character != '<' && character != '>'
 }
 
 // echoedKey repeats the key of the request. It is omitted if XML 1.0 cannot hold it, because most clients cannot parse
@@ -62,7 +75,12 @@ func isForbiddenInXML(character rune) bool {
 
 // formatXMLTime has the precision of the Last-Modified header, so that clients that compare the two see no change.
 func formatXMLTime(value time.Time) string {
-	return value.UTC().Truncate(time.Second).Format("2006-01-02T15:04:05.000Z")
+	return string(appendXMLTime(nil, value))
+}
+
+func appendXMLTime(destination []byte, value time.Time) []byte {
+	destination = value.UTC().AppendFormat(destination, time.RFC3339) // Package time has a fast path for this layout.
+	return append(destination[:len(destination)-len("Z")], ".000Z"...)
 }
 
 // sendResult responds with 200 and document, as the element rootName in the S3 namespace.
