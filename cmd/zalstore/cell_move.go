@@ -15,6 +15,7 @@ import (
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/setting"
 	"github.com/zalvora/zalstore/internal/admin/backup"
 	"github.com/zalvora/zalstore/internal/admin/cell"
+	"github.com/zalvora/zalstore/internal/admin/celldrop"
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/slot"
 )
@@ -25,7 +26,8 @@ func newCellMoveCommand(cluster *clusterFlags) *cobra.Command {
 		Short: "Move slots with their content to another cell",
 		Long: `Copy the versions and uploads of slots to a cell, and make it their owner. Requests
 continue meanwhile, and the slots' writes wait for under a second at the end. The
-content passes through this command. Repeat it to continue after an interruption.`,
+content passes through this command, which ends with 'zalstore cell drop' for the
+slots. Repeat it to continue after an interruption.`,
 		Example: `  zalstore cell move --slots 0-255 --to 1 --rate 1GB/s --backup-dir /mnt/backups`,
 		Args:    cobra.NoArgs,
 	}
@@ -59,11 +61,11 @@ content passes through this command. Repeat it to continue after an interruption
 		if err != nil {
 			return err
 		}
+		if _, err := dropCopies(ctx, cells, cells, celldrop.Options{Slots: &slots, Backups: *directory}); err != nil {
+			return reportPartialEffect(err, "cell %d owns the slots, but a copy remains: repeat the command", destination.Number)
+		}
 		return output.PrintResult(map[string]any{"moves": append([]cell.PlannedMove{}, plan...)}, func(text io.Writer) {
 			fmt.Fprintf(text, "Cell %d owns the slots %v.\n", destination.Number, slots)
-			if len(plan) > 0 {
-				fmt.Fprintln(text, "Their former owners keep a copy until 'zalstore cell drop'.")
-			}
 		})
 	})
 	return command

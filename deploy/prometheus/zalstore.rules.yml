@@ -191,6 +191,13 @@ groups:
         annotations:
           summary: No coordinator of a cell is the leader, so all requests for its keys are refused.
           action: Restart or reconnect the coordinators that 'zalstore status' lists as down.
+      - alert: ZalstoreCellNotReconciled
+        expr: min by (cell) (zalstore_cell_unreconciled) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: A cell is suspended or fenced, so no setting can change. A suspended one serves none of its keys.
+          action: Run 'zalstore cell reconcile', or repeat an interrupted 'zalstore cell add'.
       - alert: ZalstoreSlotsWithoutOneOwner
         expr: sum(max by (cell) (zalstore_slots_owned)) != 4096
         for: 1m

@@ -102,6 +102,7 @@ func (c *coordinator) getView(_ context.Context, request *protocol.ViewRequest) 
 	view.PredecessorClusterIds, view.SlotTable = c.node.GetPredecessorIDs(), c.store.GetSlotTable()
 	cells := c.store.GetCellState()
 	view.CellList, view.ResumeRevision = cells.List, cells.ResumeRevision
+	view.IsCellSuspended, view.IsCellFenced = cells.IsSuspended, cells.IsFenced
 	c.linkMonitor.AddSlowNodes(view)
 	return view, nil
 }

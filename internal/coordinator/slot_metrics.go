@@ -18,4 +18,12 @@ func (c *coordinator) registerSlotMetrics(factory promauto.Factory) {
 		protocol.SlotPhase.IsCopy)
 	addGauge("zalstore_slots_released", "Those copied slots that wait for 'zalstore cell drop'.",
 		func(phase protocol.SlotPhase) bool { return phase == protocol.SlotPhase_SLOT_RELEASED })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "zalstore_cell_unreconciled", Help: "1 while this cell is suspended or fenced.",
+	}, func() float64 {
+		if c.store.GetCellState().CheckNotReconciling() != nil {
+			return 1
+		}
+		return 0
+	})
 }

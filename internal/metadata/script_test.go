@@ -21,8 +21,8 @@ import (
 // addresses v1 to v4), in term 1 at log time 0. Each input line of a "run" directive is one step; see runStep.
 // Transaction IDs are written term.sequence, part IDs number#sequence, and version IDs term.sequence+counter.
 //
-// Each file runs a second time with a restart after every step, and must give the same output. Its log
-// must give the same rows in one batch. It runs at the
+// Each file runs a second time with a restart after every step, and must give the same output. From version 3,
+// its log up to each directive must give the same rows in one batch. It runs at the
 // cluster versions of its directory. A file in versionN replaces those of the same name from version N on.
 func TestScripts(t *testing.T) {
 	longtest.SkipIfShort(t)
@@ -60,13 +60,13 @@ func (s *script) runFile(path string, restarts bool) {
 				s.restart()
 			}
 		}
+		if !restarts && s.version >= protocol.ClusterVersion3 {
+			replayed := newEmptyFixture(s.t, s.limits)
+			replayed.applyEntries(s.log)
+			require.Equal(s.t, s.getDigest(), replayed.getDigest(), "the rows depend on how the log is batched")
+		}
 		return output.String()
 	})
-	if !restarts {
-		replayed := newEmptyFixture(s.t, s.limits)
-		replayed.applyEntries(s.log)
-		require.Equal(s.t, s.getDigest(), replayed.getDigest(), "the rows depend on how the log is batched")
-	}
 }
 
 type script struct {

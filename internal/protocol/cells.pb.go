@@ -172,9 +172,12 @@ type CellState struct {
 	// Random. SuspendCell, FenceMoves and ResumeSlots replace it.
 	ReconcileToken uint64 `protobuf:"fixed64,11,opt,name=reconcile_token,json=reconcileToken,proto3" json:"reconcile_token,omitempty"`
 	// The index of the entry in which the cell got the cell numbers of list.
-	ListIndex     uint64 `protobuf:"varint,12,opt,name=list_index,json=listIndex,proto3" json:"list_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ListIndex uint64 `protobuf:"varint,12,opt,name=list_index,json=listIndex,proto3" json:"list_index,omitempty"`
+	// The revisions that reconciliations have passed over, in ascending order. A history that a restore has undone may
+	// have used them.
+	SkippedRevisions []*RevisionRange `protobuf:"bytes,13,rep,name=skipped_revisions,json=skippedRevisions,proto3" json:"skipped_revisions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CellState) Reset() {
@@ -291,6 +294,66 @@ func (x *CellState) GetListIndex() uint64 {
 	return 0
 }
 
+func (x *CellState) GetSkippedRevisions() []*RevisionRange {
+	if x != nil {
+		return x.SkippedRevisions
+	}
+	return nil
+}
+
+// RevisionRange holds the settings revisions from first to last, inclusive.
+type RevisionRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevisionRange) Reset() {
+	*x = RevisionRange{}
+	mi := &file_internal_protocol_cells_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevisionRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevisionRange) ProtoMessage() {}
+
+func (x *RevisionRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cells_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevisionRange.ProtoReflect.Descriptor instead.
+func (*RevisionRange) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RevisionRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *RevisionRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // UndeliveredSettings describes the change that has CellState.settings_revision.
 type UndeliveredSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -304,7 +367,7 @@ type UndeliveredSettings struct {
 
 func (x *UndeliveredSettings) Reset() {
 	*x = UndeliveredSettings{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[3]
+	mi := &file_internal_protocol_cells_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +379,7 @@ func (x *UndeliveredSettings) String() string {
 func (*UndeliveredSettings) ProtoMessage() {}
 
 func (x *UndeliveredSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[3]
+	mi := &file_internal_protocol_cells_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +392,7 @@ func (x *UndeliveredSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeliveredSettings.ProtoReflect.Descriptor instead.
 func (*UndeliveredSettings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UndeliveredSettings) GetKey() []byte {
@@ -358,7 +421,7 @@ type SettingRecord struct {
 
 func (x *SettingRecord) Reset() {
 	*x = SettingRecord{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[4]
+	mi := &file_internal_protocol_cells_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +433,7 @@ func (x *SettingRecord) String() string {
 func (*SettingRecord) ProtoMessage() {}
 
 func (x *SettingRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[4]
+	mi := &file_internal_protocol_cells_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +446,7 @@ func (x *SettingRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingRecord.ProtoReflect.Descriptor instead.
 func (*SettingRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SettingRecord) GetKey() []byte {
@@ -411,7 +474,7 @@ type SettingRange struct {
 
 func (x *SettingRange) Reset() {
 	*x = SettingRange{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[5]
+	mi := &file_internal_protocol_cells_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +486,7 @@ func (x *SettingRange) String() string {
 func (*SettingRange) ProtoMessage() {}
 
 func (x *SettingRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[5]
+	mi := &file_internal_protocol_cells_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +499,7 @@ func (x *SettingRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingRange.ProtoReflect.Descriptor instead.
 func (*SettingRange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SettingRange) GetStart() []byte {
@@ -464,7 +527,7 @@ type SettingsPage struct {
 
 func (x *SettingsPage) Reset() {
 	*x = SettingsPage{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[6]
+	mi := &file_internal_protocol_cells_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +539,7 @@ func (x *SettingsPage) String() string {
 func (*SettingsPage) ProtoMessage() {}
 
 func (x *SettingsPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[6]
+	mi := &file_internal_protocol_cells_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +552,7 @@ func (x *SettingsPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsPage.ProtoReflect.Descriptor instead.
 func (*SettingsPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SettingsPage) GetRange() *SettingRange {
@@ -517,7 +580,7 @@ type DeliverSetting struct {
 
 func (x *DeliverSetting) Reset() {
 	*x = DeliverSetting{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[7]
+	mi := &file_internal_protocol_cells_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +592,7 @@ func (x *DeliverSetting) String() string {
 func (*DeliverSetting) ProtoMessage() {}
 
 func (x *DeliverSetting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[7]
+	mi := &file_internal_protocol_cells_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +605,7 @@ func (x *DeliverSetting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverSetting.ProtoReflect.Descriptor instead.
 func (*DeliverSetting) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeliverSetting) GetRevision() uint64 {
@@ -569,7 +632,7 @@ type ConfirmSettings struct {
 
 func (x *ConfirmSettings) Reset() {
 	*x = ConfirmSettings{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[8]
+	mi := &file_internal_protocol_cells_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +644,7 @@ func (x *ConfirmSettings) String() string {
 func (*ConfirmSettings) ProtoMessage() {}
 
 func (x *ConfirmSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[8]
+	mi := &file_internal_protocol_cells_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +657,7 @@ func (x *ConfirmSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSettings.ProtoReflect.Descriptor instead.
 func (*ConfirmSettings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ConfirmSettings) GetRevision() uint64 {
@@ -614,7 +677,7 @@ type SetClosedBucket struct {
 
 func (x *SetClosedBucket) Reset() {
 	*x = SetClosedBucket{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[9]
+	mi := &file_internal_protocol_cells_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +689,7 @@ func (x *SetClosedBucket) String() string {
 func (*SetClosedBucket) ProtoMessage() {}
 
 func (x *SetClosedBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[9]
+	mi := &file_internal_protocol_cells_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +702,7 @@ func (x *SetClosedBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClosedBucket.ProtoReflect.Descriptor instead.
 func (*SetClosedBucket) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetClosedBucket) GetBucket() string {
@@ -659,7 +722,7 @@ type AddRevocations struct {
 
 func (x *AddRevocations) Reset() {
 	*x = AddRevocations{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[10]
+	mi := &file_internal_protocol_cells_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +734,7 @@ func (x *AddRevocations) String() string {
 func (*AddRevocations) ProtoMessage() {}
 
 func (x *AddRevocations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[10]
+	mi := &file_internal_protocol_cells_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +747,7 @@ func (x *AddRevocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRevocations.ProtoReflect.Descriptor instead.
 func (*AddRevocations) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddRevocations) GetAccessKeyIds() []string {
@@ -704,7 +767,7 @@ type UpdateCellRecord struct {
 
 func (x *UpdateCellRecord) Reset() {
 	*x = UpdateCellRecord{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[11]
+	mi := &file_internal_protocol_cells_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +779,7 @@ func (x *UpdateCellRecord) String() string {
 func (*UpdateCellRecord) ProtoMessage() {}
 
 func (x *UpdateCellRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[11]
+	mi := &file_internal_protocol_cells_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +792,7 @@ func (x *UpdateCellRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCellRecord.ProtoReflect.Descriptor instead.
 func (*UpdateCellRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UpdateCellRecord) GetRecord() *CellRecord {
@@ -754,7 +817,7 @@ type JoinCells struct {
 
 func (x *JoinCells) Reset() {
 	*x = JoinCells{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[12]
+	mi := &file_internal_protocol_cells_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +829,7 @@ func (x *JoinCells) String() string {
 func (*JoinCells) ProtoMessage() {}
 
 func (x *JoinCells) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[12]
+	mi := &file_internal_protocol_cells_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +842,7 @@ func (x *JoinCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinCells.ProtoReflect.Descriptor instead.
 func (*JoinCells) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JoinCells) GetRecord() *CellRecord {
@@ -822,7 +885,7 @@ type SuspendCell struct {
 
 func (x *SuspendCell) Reset() {
 	*x = SuspendCell{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[13]
+	mi := &file_internal_protocol_cells_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +897,7 @@ func (x *SuspendCell) String() string {
 func (*SuspendCell) ProtoMessage() {}
 
 func (x *SuspendCell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[13]
+	mi := &file_internal_protocol_cells_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +910,7 @@ func (x *SuspendCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendCell.ProtoReflect.Descriptor instead.
 func (*SuspendCell) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SuspendCell) GetNextToken() uint64 {
@@ -877,7 +940,7 @@ type FenceMoves struct {
 
 func (x *FenceMoves) Reset() {
 	*x = FenceMoves{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[14]
+	mi := &file_internal_protocol_cells_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +952,7 @@ func (x *FenceMoves) String() string {
 func (*FenceMoves) ProtoMessage() {}
 
 func (x *FenceMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[14]
+	mi := &file_internal_protocol_cells_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +965,7 @@ func (x *FenceMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceMoves.ProtoReflect.Descriptor instead.
 func (*FenceMoves) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FenceMoves) GetToken() uint64 {
@@ -937,7 +1000,7 @@ type ReplaceSettings struct {
 
 func (x *ReplaceSettings) Reset() {
 	*x = ReplaceSettings{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[15]
+	mi := &file_internal_protocol_cells_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1012,7 @@ func (x *ReplaceSettings) String() string {
 func (*ReplaceSettings) ProtoMessage() {}
 
 func (x *ReplaceSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[15]
+	mi := &file_internal_protocol_cells_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1025,7 @@ func (x *ReplaceSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceSettings.ProtoReflect.Descriptor instead.
 func (*ReplaceSettings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplaceSettings) GetToken() uint64 {
@@ -993,7 +1056,7 @@ type PurgeBucket struct {
 
 func (x *PurgeBucket) Reset() {
 	*x = PurgeBucket{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[16]
+	mi := &file_internal_protocol_cells_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1068,7 @@ func (x *PurgeBucket) String() string {
 func (*PurgeBucket) ProtoMessage() {}
 
 func (x *PurgeBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[16]
+	mi := &file_internal_protocol_cells_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1081,7 @@ func (x *PurgeBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeBucket.ProtoReflect.Descriptor instead.
 func (*PurgeBucket) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PurgeBucket) GetToken() uint64 {
@@ -1057,14 +1120,15 @@ type ResumeSlots struct {
 	// Suspends the lifecycle rules in every cell, so that the home cell shows the suspension of a restored one.
 	SuspendsLifecycles bool `protobuf:"varint,8,opt,name=suspends_lifecycles,json=suspendsLifecycles,proto3" json:"suspends_lifecycles,omitempty"`
 	// No cell has a bucket, so the slots of other owners become absent.
-	HasNoRows     bool `protobuf:"varint,9,opt,name=has_no_rows,json=hasNoRows,proto3" json:"has_no_rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasNoRows        bool             `protobuf:"varint,9,opt,name=has_no_rows,json=hasNoRows,proto3" json:"has_no_rows,omitempty"`
+	SkippedRevisions []*RevisionRange `protobuf:"bytes,10,rep,name=skipped_revisions,json=skippedRevisions,proto3" json:"skipped_revisions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ResumeSlots) Reset() {
 	*x = ResumeSlots{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[17]
+	mi := &file_internal_protocol_cells_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1140,7 @@ func (x *ResumeSlots) String() string {
 func (*ResumeSlots) ProtoMessage() {}
 
 func (x *ResumeSlots) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[17]
+	mi := &file_internal_protocol_cells_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1153,7 @@ func (x *ResumeSlots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeSlots.ProtoReflect.Descriptor instead.
 func (*ResumeSlots) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResumeSlots) GetToken() uint64 {
@@ -1155,6 +1219,13 @@ func (x *ResumeSlots) GetHasNoRows() bool {
 	return false
 }
 
+func (x *ResumeSlots) GetSkippedRevisions() []*RevisionRange {
+	if x != nil {
+		return x.SkippedRevisions
+	}
+	return nil
+}
+
 type SlotOwner struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -1166,7 +1237,7 @@ type SlotOwner struct {
 
 func (x *SlotOwner) Reset() {
 	*x = SlotOwner{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[18]
+	mi := &file_internal_protocol_cells_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1249,7 @@ func (x *SlotOwner) String() string {
 func (*SlotOwner) ProtoMessage() {}
 
 func (x *SlotOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[18]
+	mi := &file_internal_protocol_cells_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1262,7 @@ func (x *SlotOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotOwner.ProtoReflect.Descriptor instead.
 func (*SlotOwner) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SlotOwner) GetCell() uint32 {
@@ -1220,7 +1291,7 @@ type BeginDrop struct {
 
 func (x *BeginDrop) Reset() {
 	*x = BeginDrop{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[19]
+	mi := &file_internal_protocol_cells_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1303,7 @@ func (x *BeginDrop) String() string {
 func (*BeginDrop) ProtoMessage() {}
 
 func (x *BeginDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[19]
+	mi := &file_internal_protocol_cells_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1316,7 @@ func (x *BeginDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginDrop.ProtoReflect.Descriptor instead.
 func (*BeginDrop) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BeginDrop) GetSlots() []byte {
@@ -1275,7 +1346,7 @@ type CellReportRequest struct {
 
 func (x *CellReportRequest) Reset() {
 	*x = CellReportRequest{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[20]
+	mi := &file_internal_protocol_cells_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1358,7 @@ func (x *CellReportRequest) String() string {
 func (*CellReportRequest) ProtoMessage() {}
 
 func (x *CellReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[20]
+	mi := &file_internal_protocol_cells_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1371,7 @@ func (x *CellReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReportRequest.ProtoReflect.Descriptor instead.
 func (*CellReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CellReportRequest) GetBucket() string {
@@ -1348,7 +1419,7 @@ type CellReport struct {
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[21]
+	mi := &file_internal_protocol_cells_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1431,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[21]
+	mi := &file_internal_protocol_cells_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1444,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CellReport) GetState() *CellState {
@@ -1468,7 +1539,7 @@ const file_internal_protocol_cells_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12-\n" +
 	"\x05cells\x18\x02 \x03(\v2\x17.zalstore.v1.CellRecordR\x05cells\x12\x1d\n" +
 	"\n" +
-	"lost_cells\x18\x03 \x03(\rR\tlostCells\"\xdd\x03\n" +
+	"lost_cells\x18\x03 \x03(\rR\tlostCells\"\xa6\x04\n" +
 	"\tCellState\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12)\n" +
 	"\x04list\x18\x02 \x01(\v2\x15.zalstore.v1.CellListR\x04list\x12+\n" +
@@ -1483,7 +1554,11 @@ const file_internal_protocol_cells_proto_rawDesc = "" +
 	" \x01(\bR\bisFenced\x12'\n" +
 	"\x0freconcile_token\x18\v \x01(\x06R\x0ereconcileToken\x12\x1d\n" +
 	"\n" +
-	"list_index\x18\f \x01(\x04R\tlistIndex\"F\n" +
+	"list_index\x18\f \x01(\x04R\tlistIndex\x12G\n" +
+	"\x11skipped_revisions\x18\r \x03(\v2\x1a.zalstore.v1.RevisionRangeR\x10skippedRevisions\"9\n" +
+	"\rRevisionRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"F\n" +
 	"\x13UndeliveredSettings\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -1529,7 +1604,7 @@ const file_internal_protocol_cells_proto_rawDesc = "" +
 	"\vPurgeBucket\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\tR\x04keys\"\xda\x02\n" +
+	"\x04keys\x18\x03 \x03(\tR\x04keys\"\xa3\x03\n" +
 	"\vResumeSlots\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x1d\n" +
 	"\n" +
@@ -1540,7 +1615,9 @@ const file_internal_protocol_cells_proto_rawDesc = "" +
 	"\x06owners\x18\x06 \x03(\v2\x16.zalstore.v1.SlotOwnerR\x06owners\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12/\n" +
 	"\x13suspends_lifecycles\x18\b \x01(\bR\x12suspendsLifecycles\x12\x1e\n" +
-	"\vhas_no_rows\x18\t \x01(\bR\thasNoRows\"5\n" +
+	"\vhas_no_rows\x18\t \x01(\bR\thasNoRows\x12G\n" +
+	"\x11skipped_revisions\x18\n" +
+	" \x03(\v2\x1a.zalstore.v1.RevisionRangeR\x10skippedRevisions\"5\n" +
 	"\tSlotOwner\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\fR\x05slots\"7\n" +
@@ -1580,53 +1657,56 @@ func file_internal_protocol_cells_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_cells_proto_rawDescData
 }
 
-var file_internal_protocol_cells_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_protocol_cells_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_protocol_cells_proto_goTypes = []any{
 	(*CellRecord)(nil),          // 0: zalstore.v1.CellRecord
 	(*CellList)(nil),            // 1: zalstore.v1.CellList
 	(*CellState)(nil),           // 2: zalstore.v1.CellState
-	(*UndeliveredSettings)(nil), // 3: zalstore.v1.UndeliveredSettings
-	(*SettingRecord)(nil),       // 4: zalstore.v1.SettingRecord
-	(*SettingRange)(nil),        // 5: zalstore.v1.SettingRange
-	(*SettingsPage)(nil),        // 6: zalstore.v1.SettingsPage
-	(*DeliverSetting)(nil),      // 7: zalstore.v1.DeliverSetting
-	(*ConfirmSettings)(nil),     // 8: zalstore.v1.ConfirmSettings
-	(*SetClosedBucket)(nil),     // 9: zalstore.v1.SetClosedBucket
-	(*AddRevocations)(nil),      // 10: zalstore.v1.AddRevocations
-	(*UpdateCellRecord)(nil),    // 11: zalstore.v1.UpdateCellRecord
-	(*JoinCells)(nil),           // 12: zalstore.v1.JoinCells
-	(*SuspendCell)(nil),         // 13: zalstore.v1.SuspendCell
-	(*FenceMoves)(nil),          // 14: zalstore.v1.FenceMoves
-	(*ReplaceSettings)(nil),     // 15: zalstore.v1.ReplaceSettings
-	(*PurgeBucket)(nil),         // 16: zalstore.v1.PurgeBucket
-	(*ResumeSlots)(nil),         // 17: zalstore.v1.ResumeSlots
-	(*SlotOwner)(nil),           // 18: zalstore.v1.SlotOwner
-	(*BeginDrop)(nil),           // 19: zalstore.v1.BeginDrop
-	(*CellReportRequest)(nil),   // 20: zalstore.v1.CellReportRequest
-	(*CellReport)(nil),          // 21: zalstore.v1.CellReport
-	(*SlotTable)(nil),           // 22: zalstore.v1.SlotTable
+	(*RevisionRange)(nil),       // 3: zalstore.v1.RevisionRange
+	(*UndeliveredSettings)(nil), // 4: zalstore.v1.UndeliveredSettings
+	(*SettingRecord)(nil),       // 5: zalstore.v1.SettingRecord
+	(*SettingRange)(nil),        // 6: zalstore.v1.SettingRange
+	(*SettingsPage)(nil),        // 7: zalstore.v1.SettingsPage
+	(*DeliverSetting)(nil),      // 8: zalstore.v1.DeliverSetting
+	(*ConfirmSettings)(nil),     // 9: zalstore.v1.ConfirmSettings
+	(*SetClosedBucket)(nil),     // 10: zalstore.v1.SetClosedBucket
+	(*AddRevocations)(nil),      // 11: zalstore.v1.AddRevocations
+	(*UpdateCellRecord)(nil),    // 12: zalstore.v1.UpdateCellRecord
+	(*JoinCells)(nil),           // 13: zalstore.v1.JoinCells
+	(*SuspendCell)(nil),         // 14: zalstore.v1.SuspendCell
+	(*FenceMoves)(nil),          // 15: zalstore.v1.FenceMoves
+	(*ReplaceSettings)(nil),     // 16: zalstore.v1.ReplaceSettings
+	(*PurgeBucket)(nil),         // 17: zalstore.v1.PurgeBucket
+	(*ResumeSlots)(nil),         // 18: zalstore.v1.ResumeSlots
+	(*SlotOwner)(nil),           // 19: zalstore.v1.SlotOwner
+	(*BeginDrop)(nil),           // 20: zalstore.v1.BeginDrop
+	(*CellReportRequest)(nil),   // 21: zalstore.v1.CellReportRequest
+	(*CellReport)(nil),          // 22: zalstore.v1.CellReport
+	(*SlotTable)(nil),           // 23: zalstore.v1.SlotTable
 }
 var file_internal_protocol_cells_proto_depIdxs = []int32{
 	0,  // 0: zalstore.v1.CellList.cells:type_name -> zalstore.v1.CellRecord
 	1,  // 1: zalstore.v1.CellState.list:type_name -> zalstore.v1.CellList
-	3,  // 2: zalstore.v1.CellState.undelivered:type_name -> zalstore.v1.UndeliveredSettings
-	5,  // 3: zalstore.v1.SettingsPage.range:type_name -> zalstore.v1.SettingRange
-	4,  // 4: zalstore.v1.SettingsPage.records:type_name -> zalstore.v1.SettingRecord
-	6,  // 5: zalstore.v1.DeliverSetting.page:type_name -> zalstore.v1.SettingsPage
-	0,  // 6: zalstore.v1.UpdateCellRecord.record:type_name -> zalstore.v1.CellRecord
-	0,  // 7: zalstore.v1.JoinCells.record:type_name -> zalstore.v1.CellRecord
-	0,  // 8: zalstore.v1.FenceMoves.record:type_name -> zalstore.v1.CellRecord
-	6,  // 9: zalstore.v1.ReplaceSettings.page:type_name -> zalstore.v1.SettingsPage
-	1,  // 10: zalstore.v1.ResumeSlots.list:type_name -> zalstore.v1.CellList
-	18, // 11: zalstore.v1.ResumeSlots.owners:type_name -> zalstore.v1.SlotOwner
-	2,  // 12: zalstore.v1.CellReport.state:type_name -> zalstore.v1.CellState
-	0,  // 13: zalstore.v1.CellReport.record:type_name -> zalstore.v1.CellRecord
-	22, // 14: zalstore.v1.CellReport.slot_table:type_name -> zalstore.v1.SlotTable
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 2: zalstore.v1.CellState.undelivered:type_name -> zalstore.v1.UndeliveredSettings
+	3,  // 3: zalstore.v1.CellState.skipped_revisions:type_name -> zalstore.v1.RevisionRange
+	6,  // 4: zalstore.v1.SettingsPage.range:type_name -> zalstore.v1.SettingRange
+	5,  // 5: zalstore.v1.SettingsPage.records:type_name -> zalstore.v1.SettingRecord
+	7,  // 6: zalstore.v1.DeliverSetting.page:type_name -> zalstore.v1.SettingsPage
+	0,  // 7: zalstore.v1.UpdateCellRecord.record:type_name -> zalstore.v1.CellRecord
+	0,  // 8: zalstore.v1.JoinCells.record:type_name -> zalstore.v1.CellRecord
+	0,  // 9: zalstore.v1.FenceMoves.record:type_name -> zalstore.v1.CellRecord
+	7,  // 10: zalstore.v1.ReplaceSettings.page:type_name -> zalstore.v1.SettingsPage
+	1,  // 11: zalstore.v1.ResumeSlots.list:type_name -> zalstore.v1.CellList
+	19, // 12: zalstore.v1.ResumeSlots.owners:type_name -> zalstore.v1.SlotOwner
+	3,  // 13: zalstore.v1.ResumeSlots.skipped_revisions:type_name -> zalstore.v1.RevisionRange
+	2,  // 14: zalstore.v1.CellReport.state:type_name -> zalstore.v1.CellState
+	0,  // 15: zalstore.v1.CellReport.record:type_name -> zalstore.v1.CellRecord
+	23, // 16: zalstore.v1.CellReport.slot_table:type_name -> zalstore.v1.SlotTable
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_cells_proto_init() }
@@ -1641,7 +1721,7 @@ func file_internal_protocol_cells_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_cells_proto_rawDesc), len(file_internal_protocol_cells_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

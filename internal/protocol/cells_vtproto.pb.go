@@ -89,6 +89,13 @@ func (m *CellState) CloneVT() *CellState {
 	r.IsFenced = m.IsFenced
 	r.ReconcileToken = m.ReconcileToken
 	r.ListIndex = m.ListIndex
+	if rhs := m.SkippedRevisions; rhs != nil {
+		tmpContainer := make([]*RevisionRange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.SkippedRevisions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -97,6 +104,24 @@ func (m *CellState) CloneVT() *CellState {
 }
 
 func (m *CellState) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *RevisionRange) CloneVT() *RevisionRange {
+	if m == nil {
+		return (*RevisionRange)(nil)
+	}
+	r := new(RevisionRange)
+	r.First = m.First
+	r.Last = m.Last
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RevisionRange) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -410,6 +435,13 @@ func (m *ResumeSlots) CloneVT() *ResumeSlots {
 		}
 		r.Owners = tmpContainer
 	}
+	if rhs := m.SkippedRevisions; rhs != nil {
+		tmpContainer := make([]*RevisionRange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.SkippedRevisions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -633,11 +665,50 @@ func (this *CellState) EqualVT(that *CellState) bool {
 	if this.ListIndex != that.ListIndex {
 		return false
 	}
+	if len(this.SkippedRevisions) != len(that.SkippedRevisions) {
+		return false
+	}
+	for i, vx := range this.SkippedRevisions {
+		vy := that.SkippedRevisions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RevisionRange{}
+			}
+			if q == nil {
+				q = &RevisionRange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *CellState) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*CellState)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RevisionRange) EqualVT(that *RevisionRange) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.First != that.First {
+		return false
+	}
+	if this.Last != that.Last {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RevisionRange) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RevisionRange)
 	if !ok {
 		return false
 	}
@@ -1024,6 +1095,23 @@ func (this *ResumeSlots) EqualVT(that *ResumeSlots) bool {
 	if this.HasNoRows != that.HasNoRows {
 		return false
 	}
+	if len(this.SkippedRevisions) != len(that.SkippedRevisions) {
+		return false
+	}
+	for i, vx := range this.SkippedRevisions {
+		vy := that.SkippedRevisions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RevisionRange{}
+			}
+			if q == nil {
+				q = &RevisionRange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1311,6 +1399,18 @@ func (m *CellState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SkippedRevisions) > 0 {
+		for iNdEx := len(m.SkippedRevisions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SkippedRevisions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6a
+		}
+	}
 	if m.ListIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListIndex))
 		i--
@@ -1392,6 +1492,49 @@ func (m *CellState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Cell != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cell))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RevisionRange) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RevisionRange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RevisionRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Last != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Last))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.First != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.First))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2097,6 +2240,18 @@ func (m *ResumeSlots) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SkippedRevisions) > 0 {
+		for iNdEx := len(m.SkippedRevisions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SkippedRevisions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if m.HasNoRows {
 		i--
 		if m.HasNoRows {
@@ -2526,6 +2681,28 @@ func (m *CellState) SizeVT() (n int) {
 	if m.ListIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ListIndex))
 	}
+	if len(m.SkippedRevisions) > 0 {
+		for _, e := range m.SkippedRevisions {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RevisionRange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.First != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.First))
+	}
+	if m.Last != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Last))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2813,6 +2990,12 @@ func (m *ResumeSlots) SizeVT() (n int) {
 	}
 	if m.HasNoRows {
 		n += 2
+	}
+	if len(m.SkippedRevisions) > 0 {
+		for _, e := range m.SkippedRevisions {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3497,6 +3680,129 @@ func (m *CellState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ListIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedRevisions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SkippedRevisions = append(m.SkippedRevisions, &RevisionRange{})
+			if err := m.SkippedRevisions[len(m.SkippedRevisions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RevisionRange) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RevisionRange: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RevisionRange: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field First", wireType)
+			}
+			m.First = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.First |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Last", wireType)
+			}
+			m.Last = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Last |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5190,6 +5496,40 @@ func (m *ResumeSlots) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasNoRows = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedRevisions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SkippedRevisions = append(m.SkippedRevisions, &RevisionRange{})
+			if err := m.SkippedRevisions[len(m.SkippedRevisions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -206,8 +206,11 @@ type View struct {
 	Cell           uint32    `protobuf:"varint,140,opt,name=cell,proto3" json:"cell,omitempty"`
 	CellList       *CellList `protobuf:"bytes,141,opt,name=cell_list,json=cellList,proto3" json:"cell_list,omitempty"`
 	ResumeRevision uint64    `protobuf:"varint,142,opt,name=resume_revision,json=resumeRevision,proto3" json:"resume_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in CellState. Only GetView sets them.
+	IsCellSuspended bool `protobuf:"varint,143,opt,name=is_cell_suspended,json=isCellSuspended,proto3" json:"is_cell_suspended,omitempty"`
+	IsCellFenced    bool `protobuf:"varint,144,opt,name=is_cell_fenced,json=isCellFenced,proto3" json:"is_cell_fenced,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
@@ -399,6 +402,20 @@ func (x *View) GetResumeRevision() uint64 {
 		return x.ResumeRevision
 	}
 	return 0
+}
+
+func (x *View) GetIsCellSuspended() bool {
+	if x != nil {
+		return x.IsCellSuspended
+	}
+	return false
+}
+
+func (x *View) GetIsCellFenced() bool {
+	if x != nil {
+		return x.IsCellFenced
+	}
+	return false
 }
 
 // CoordinatorLatency holds a coordinator's mean durations in the last second, unfinished operations included (R22).
@@ -1634,7 +1651,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x05Empty\"]\n" +
 	"\vViewRequest\x12'\n" +
 	"\x0fvolumes_version\x18\x01 \x01(\x06R\x0evolumesVersion\x12%\n" +
-	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\xe3\a\n" +
+	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\xb7\b\n" +
 	"\x04View\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1662,7 +1679,9 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"slot_table\x18d \x01(\v2\x16.zalstore.v1.SlotTableR\tslotTable\x12\x13\n" +
 	"\x04cell\x18\x8c\x01 \x01(\rR\x04cell\x123\n" +
 	"\tcell_list\x18\x8d\x01 \x01(\v2\x15.zalstore.v1.CellListR\bcellList\x12(\n" +
-	"\x0fresume_revision\x18\x8e\x01 \x01(\x04R\x0eresumeRevision\"\xe4\x01\n" +
+	"\x0fresume_revision\x18\x8e\x01 \x01(\x04R\x0eresumeRevision\x12+\n" +
+	"\x11is_cell_suspended\x18\x8f\x01 \x01(\bR\x0fisCellSuspended\x12%\n" +
+	"\x0eis_cell_fenced\x18\x90\x01 \x01(\bR\fisCellFenced\"\xe4\x01\n" +
 	"\x12CoordinatorLatency\x12(\n" +
 	"\x10log_write_micros\x18\x01 \x01(\x03R\x0elogWriteMicros\x12!\n" +
 	"\fapply_micros\x18\x02 \x01(\x03R\vapplyMicros\x12*\n" +

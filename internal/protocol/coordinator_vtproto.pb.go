@@ -76,6 +76,8 @@ func (m *View) CloneVT() *View {
 	r.Cell = m.Cell
 	r.CellList = m.CellList.CloneVT()
 	r.ResumeRevision = m.ResumeRevision
+	r.IsCellSuspended = m.IsCellSuspended
+	r.IsCellFenced = m.IsCellFenced
 	if rhs := m.CoordinatorAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -648,6 +650,12 @@ func (this *View) EqualVT(that *View) bool {
 		return false
 	}
 	if this.ResumeRevision != that.ResumeRevision {
+		return false
+	}
+	if this.IsCellSuspended != that.IsCellSuspended {
+		return false
+	}
+	if this.IsCellFenced != that.IsCellFenced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1340,6 +1348,30 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCellFenced {
+		i--
+		if m.IsCellFenced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.IsCellSuspended {
+		i--
+		if m.IsCellSuspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.ResumeRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeRevision))
@@ -2910,6 +2942,12 @@ func (m *View) SizeVT() (n int) {
 	if m.ResumeRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumeRevision))
 	}
+	if m.IsCellSuspended {
+		n += 3
+	}
+	if m.IsCellFenced {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4156,6 +4194,46 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 143:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCellSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCellSuspended = bool(v != 0)
+		case 144:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCellFenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCellFenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -62,7 +62,5 @@ func (r *Result) listCounts() []*int {
 // findCopiedSlots returns the slots of which a cell has rows without owning them.
 func findCopiedSlots(ctx context.Context, admin *operator.Client) (slot.Set, error) {
 	view, err := admin.Router.FetchLeaderView(ctx)
-	return view.GetSlotTable().SelectSlots(func(phase protocol.SlotPhase) bool {
-		return !phase.IsReadable() && phase != protocol.SlotPhase_SLOT_ABSENT
-	}), err
+	return view.GetSlotTable().SelectSlots(protocol.SlotPhase.IsCopy), err
 }

@@ -37,6 +37,10 @@ type CellReport struct {
 	OwnedSlotCount int    `json:"owned_slot_count"`
 	// CopiedSlotCount counts the slots of which the cell has rows without being their owner.
 	CopiedSlotCount int `json:"copied_slot_count"`
+	// IsSuspended and IsFenced mean that the cell waits for 'zalstore cell reconcile'. The slots of a suspended one may be
+	// outdated.
+	IsSuspended bool `json:"suspended,omitempty"`
+	IsFenced    bool `json:"fenced,omitempty"`
 	// The remaining fields are zero in StateAnswering.
 	VolumeCount      int   `json:"volume_count"`
 	Usage            Usage `json:"usage"`
@@ -57,16 +61,17 @@ func NewCellReport(number uint32, view *protocol.View, err error) CellReport {
 		Number: number, State: StateAnswering, ClusterID: protocol.FormatClusterID(view.ClusterId),
 		Leader: view.LeaderAddress, OwnedSlots: owned.String(), OwnedSlotCount: owned.Len(),
 		CopiedSlotCount: view.SlotTable.SelectSlots(protocol.SlotPhase.IsCopy).Len(), slots: view.SlotTable,
+		IsSuspended: view.IsCellSuspended, IsFenced: view.IsCellFenced,
 	}
 }
 
-// FindMisownedSlots returns the slots that none of cells owns, and those that several own. While a cell is down, the
-// first result is empty.
+// FindMisownedSlots returns the slots that none of cells owns, and those that several own. While a cell is down or
+// suspended, the first result is empty.
 func FindMisownedSlots(cells []CellReport) (unowned, shared slot.Set) {
 	var owned slot.Set
 	isComplete := len(cells) > 0
 	for _, cell := range cells {
-		if cell.State == StateDown {
+		if cell.State == StateDown || cell.IsSuspended {
 			isComplete = false
 			continue
 		}
@@ -87,6 +92,21 @@ func describeDownCells(r *Report) string {
 		}
 	}
 	return strings.Join(lines, "; ")
+}
+
+func describeUnreconciledCells(r *Report) string {
+	var lines []string
+	for _, cell := range r.Cells {
+		if cell.IsSuspended {
+			lines = append(lines, fmt.Sprintf("cell %d is suspended, and serves nothing", cell.Number))
+		} else if cell.IsFenced {
+			lines = append(lines, fmt.Sprintf("cell %d is fenced, so no setting can change", cell.Number))
+		}
+	}
+	if len(lines) == 0 {
+		return ""
+	}
+	return strings.Join(lines, "; ") + ": run 'zalstore cell reconcile', or repeat an interrupted 'zalstore cell add'"
 }
 
 func describeMisownedSlots(r *Report) string {

@@ -28,6 +28,7 @@ var Checks = slices.Concat(clusterChecks, cellChecks)
 // clusterChecks concern several cells together.
 var clusterChecks = []Check{
 	{SeverityProblem, describeDownCells, "ZalstoreNoLeader", "A cell is down"},
+	{SeverityProblem, describeUnreconciledCells, "ZalstoreCellNotReconciled", "A cell is suspended or fenced"},
 	{SeverityProblem, describeMisownedSlots, "ZalstoreSlotsWithoutOneOwner", "Slots lack exactly one owner"},
 	{SeverityWarning, describeOldCopies, "ZalstoreSlotCopiesKept", "A copy of slots remains"},
 }

@@ -118,11 +118,9 @@ func joinCluster(ctx context.Context, home, joining *cell) error {
 }
 
 func (c *cell) checkSettingsSpanCells(ctx context.Context) error {
-	pages, err := c.readPages(ctx, &protocol.SettingRange{})
-	for _, page := range pages {
-		for _, record := range page.Records {
-			err = cmp.Or(err, state.CheckSettingSpansCells(record.Key))
-		}
+	values, err := c.readSettings(ctx)
+	for _, record := range values.listRecords() {
+		err = cmp.Or(err, state.CheckSettingSpansCells(record.Key))
 	}
 	return err
 }
@@ -138,9 +136,6 @@ func admitCell(ctx context.Context, cells []*cell, lostCells []uint32) error {
 	}
 	if !owners.incomplete.IsEmpty() {
 		return fmt.Errorf("no cell has the slots %v: run 'zalstore cell reconcile'", owners.incomplete)
-	}
-	if err := copySettings(ctx, cells); err != nil {
-		return err
 	}
 	return resumeCells(ctx, cells, lostCells, owners, false)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/slot"
 )
 
@@ -31,9 +30,6 @@ func DivideSlots(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	if err := copySettings(ctx, cells); err != nil {
-		return err
-	}
 	// The fence keeps further buckets from being created. If one has been just before, the cells keep their slots.
 	bucketErr := checkHaveNoBucket(ctx, cells)
 	if owners.hasNoRows = bucketErr == nil; owners.hasNoRows {
@@ -47,8 +43,8 @@ func DivideSlots(ctx context.Context, config Config) error {
 // checkHaveNoBucket also fails if a cell is suspended, because it may have lost a bucket.
 func checkHaveNoBucket(ctx context.Context, cells []*cell) error {
 	return visitCells(cells, func(c *cell) error {
-		pages, err := c.readPages(ctx, &protocol.SettingRange{})
-		if count := len(selectBuckets(pages)); count > 0 {
+		values, err := c.readSettings(ctx)
+		if count := len(values.listBucketKeys()); count > 0 {
 			return fmt.Errorf("cell %d has %d buckets, so its slots need 'zalstore cell move'", c.number, count)
 		}
 		return cmp.Or(err, c.report.State.CheckNotSuspended())

@@ -26,7 +26,6 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/slot"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
@@ -190,11 +189,6 @@ func (f *fixture) getReport(number int) *protocol.CellReport {
 // getMovedPhase returns the phase of the first of movedSlots in table.
 func getMovedPhase(table *protocol.SlotTable) protocol.SlotPhase {
 	return table.FindRange(slot.Count / 2).GetPhase()
-}
-
-func (f *fixture) applyCommand(number int, command *protocol.Command) error {
-	_, err := routing.CallLeader(f.t.Context(), f.cells[number].Router, protocol.MethodApplyCellCommand, command)
-	return err
 }
 
 func (f *fixture) createBackup(number int) string {

@@ -49,6 +49,8 @@ type CellPlan struct {
 	ReleasedSlots string `json:"released_slots,omitempty"`
 	// DeletedBuckets have been deleted since the cell's backup.
 	DeletedBuckets []string `json:"deleted_buckets,omitempty"`
+	// HasDiverged means that the cell has changes of settings that an earlier reconciliation has discarded.
+	HasDiverged bool `json:"has_diverged,omitempty"`
 }
 
 // Run reconciles the cells. It can be repeated after any failure.
@@ -77,11 +79,7 @@ func Run(ctx context.Context, config Config, options Options) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.reportProgress("copying the settings of cell %d", plan.SettingsCell)
-	if err := copySettings(ctx, found.cells); err != nil {
-		return nil, err
-	}
-	config.reportProgress("resuming the cells")
+	config.reportProgress("copying the settings of cell %d, and resuming the cells", plan.SettingsCell)
 	return plan, resumeCells(ctx, found.cells, found.lostCells, plan.owners, plan.followsLoss)
 }
 
@@ -149,12 +147,12 @@ func newPlan(ctx context.Context, found *cluster) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	source, forced := findNewestSettings(found.cells), owners.incomplete
-	pages, err := source.readPages(ctx, &protocol.SettingRange{})
+	merged, err := mergeSettings(ctx, found.cells)
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{LostCells: found.listNewlyLostCells(), SettingsCell: source.number, owners: owners}
+	plan := &Plan{LostCells: found.listNewlyLostCells(), SettingsCell: merged.source.number, owners: owners}
+	forced := owners.incomplete
 	if plan.followsLoss = len(plan.LostCells) > 0; plan.followsLoss {
 		// The lost cell may have been their owner, even if a restored cell calls them its own.
 		forced = forced.Union(owners.unserved)
@@ -162,14 +160,10 @@ func newPlan(ctx context.Context, found *cluster) (*Plan, error) {
 	plan.ForcedSlots = formatSlots(forced)
 	for _, c := range found.cells {
 		owned, readable := owners.slotsByCell[c.number], c.report.SlotTable.SelectSlots(protocol.SlotPhase.IsReadable)
-		deletedBuckets, err := c.listDeletedBuckets(ctx, pages)
-		if err != nil {
-			return nil, err
-		}
 		plan.Cells = append(plan.Cells, CellPlan{
 			Cell: c.number, WasSuspended: c.report.State.IsSuspended, OwnedSlotCount: owned.Len(),
 			GainedSlots: formatSlots(owned.Subtract(readable)), ReleasedSlots: formatSlots(readable.Subtract(owned)),
-			DeletedBuckets: deletedBuckets,
+			DeletedBuckets: merged.deletedBuckets[c.number], HasDiverged: slices.Contains(merged.divergedCells, c.number),
 		})
 		plan.followsLoss = plan.followsLoss || c.report.State.IsSuspended && !c.isJoining()
 	}
@@ -200,6 +194,8 @@ func (p *Plan) FormatPreview() string {
 		addLine(c.ReleasedSlots != "", "  It keeps only a copy of the slots %s.", c.ReleasedSlots)
 		addLine(len(c.DeletedBuckets) > 0, "  It drops the buckets that were deleted after its backup: %s.",
 			strings.Join(c.DeletedBuckets, ", "))
+		addLine(c.HasDiverged,
+			"  It has settings that an earlier restore has undone. Only its buckets and their versioning return.")
 	}
 	addLine(len(p.LostCells) > 0, "The cells %v are left out for good. Never start their nodes again.", p.LostCells)
 	addLine(p.ForcedSlots != "", "Keys in the slots %s MAY BE MISSING OR OUTDATED.", p.ForcedSlots)

@@ -3,14 +3,23 @@ package reconcile_test
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/admin/backup"
+	"github.com/zalvora/zalstore/internal/admin/celldrop"
+	"github.com/zalvora/zalstore/internal/admin/reconcile"
+	"github.com/zalvora/zalstore/internal/admin/recovery"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
 
@@ -18,7 +27,7 @@ const (
 	owned, exporting    = protocol.SlotPhase_SLOT_OWNED, protocol.SlotPhase_SLOT_EXPORTING
 	sealed, released    = protocol.SlotPhase_SLOT_SEALED, protocol.SlotPhase_SLOT_RELEASED
 	absent, importing   = protocol.SlotPhase_SLOT_ABSENT, protocol.SlotPhase_SLOT_IMPORTING
-	accepted, dropping  = protocol.SlotPhase_SLOT_ACCEPTED, protocol.SlotPhase_SLOT_DROPPING
+	accepted            = protocol.SlotPhase_SLOT_ACCEPTED
 	notRestored, noStop = protocol.SlotPhase(-1), protocol.SlotPhase(-1)
 )
 
@@ -68,7 +77,7 @@ func (f *fixture) finishRestore(restoredCells []int) {
 }
 
 func formatPhases(phases ...protocol.SlotPhase) string {
-	return strings.ReplaceAll(strings.ToLower(fmt.Sprint(phases)), "slot_", "")
+	return strings.NewReplacer("slot_", "", "-1", "none").Replace(strings.ToLower(fmt.Sprint(phases)))
 }
 
 func TestRestoreAtEveryPhaseLosesNoKey(t *testing.T) {
@@ -131,4 +140,175 @@ func TestRestoreAtEveryPhaseLosesNoKey(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSuspendedCellServesNothing(t *testing.T) {
+	runWithCells(t, 2, func(t *testing.T, f *fixture) {
+		f.putKeys("before")
+		path := f.createBackup(0)
+		require.NoError(t, f.moveSlots(t.Context(), 0, 1))
+		movedKey, keptKey := findKey("before1", true), findKey("before1", false)
+		require.NoError(t, f.store.Delete(t.Context(), bucket, movedKey, nil))
+		delete(f.expected, movedKey)
+		f.restoreBackup(0, path)
+
+		// The restored cell calls every slot its own, and still has the deleted key.
+		for _, key := range []string{movedKey, keptKey} {
+			_, err := routing.CallAny(t.Context(), f.cells[0].Router, protocol.MethodLookup,
+				&protocol.LookupRequest{Bucket: bucket, Key: key, SupportedVersion: protocol.SupportedClusterVersion})
+			require.ErrorContains(t, err, "suspended")
+		}
+		_, err := f.store.Put(t.Context(), bucket, keptKey, strings.NewReader("lost"), nil)
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.ErrorIs(t, f.store.CreateBucket(t.Context(), "later"), client.ErrUnavailable)
+		_, err = f.store.List(t.Context(), bucket, nil)
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		_, err = f.connectStore(1).Head(t.Context(), bucket, findKey("before2", true))
+		require.NoError(t, err)
+
+		require.Equal(t, movedSlots.String(), f.reconcileCells().Cells[0].ReleasedSlots)
+		f.requireIntact()
+		_, err = f.runReconcile(reconcile.Options{})
+		require.ErrorIs(t, err, reconcile.ErrNothingToReconcile)
+	})
+}
+
+func TestRestoredSourceKeepsNoClaimToWhatItHasDropped(t *testing.T) {
+	runWithCells(t, 2, func(t *testing.T, f *fixture) {
+		f.putKeys("before")
+		path := f.createBackup(0)
+		require.NoError(t, f.moveSlots(t.Context(), 0, 1))
+		require.NoError(t, f.dropCopies(0))
+		f.restoreBackup(0, path)
+		f.reconcileCells()
+		f.requireIntact()
+		require.Empty(t, f.reinstateWrites(0))
+		require.ErrorContains(t, f.releaseRetained(0), "zalstore cell drop")
+		f.finishRestore([]int{0})
+	})
+}
+
+func TestDropLeavesABackupFromWhichTheOwnerCanBeRestored(t *testing.T) {
+	runWithCells(t, 2, func(t *testing.T, f *fixture) {
+		f.putKeys("before")
+		require.NoError(t, f.moveSlots(t.Context(), 0, 1))
+		require.NoError(t, f.dropCopies(0))
+		require.Equal(t, absent, getMovedPhase(f.getReport(0).SlotTable))
+		f.putKeys("after")
+		paths, err := filepath.Glob(filepath.Join(f.backups.Path, "cell-1-*"))
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
+		f.restoreBackup(1, paths[0])
+		f.reconcileCells()
+		require.Len(t, f.reinstateWrites(1), 3)
+		f.finishRestore([]int{1})
+	})
+}
+
+func TestOlderBackupNeedsForceAndTheRetainedReplicas(t *testing.T) {
+	runWithCells(t, 2, func(t *testing.T, f *fixture) {
+		f.putKeys("before")
+		path := f.createBackup(1)
+		require.NoError(t, f.moveSlots(t.Context(), 0, 1))
+		require.NoError(t, f.dropCopies(0))
+		f.restoreBackup(1, path)
+		_, err := f.runReconcile(reconcile.Options{})
+		require.ErrorContains(t, err, "--force")
+		require.False(t, f.getReport(0).State.IsFenced)
+		plan, err := f.runReconcile(reconcile.Options{IsForced: true})
+		require.NoError(t, err)
+		require.Equal(t, movedSlots.String(), plan.ForcedSlots)
+		f.finishRestore([]int{1})
+	})
+}
+
+func TestCopyStaysWhileTheOwnerCannotReadItsContent(t *testing.T) {
+	runWithCells(t, 2, func(t *testing.T, f *fixture) {
+		f.putKeys("before")
+		require.NoError(t, f.moveSlots(t.Context(), 0, 1))
+		blockedPath := filepath.Join(f.backups.Path, "file")
+		require.NoError(t, os.WriteFile(blockedPath, nil, 0o600))
+		_, err := celldrop.DropCopies(t.Context(), f.cells, f.cells[0],
+			celldrop.Options{Backups: backup.Directory{Path: blockedPath}, OnProgress: ignoreProgress})
+		require.ErrorContains(t, err, "back up cell 1")
+
+		for _, node := range f.cluster.Cells[1].Volumes {
+			f.cluster.Fabric.Block("operator", node.Name)
+		}
+		require.ErrorContains(t, f.dropCopies(0), "cannot read")
+		require.Equal(t, released, getMovedPhase(f.getReport(0).SlotTable))
+	})
+}
+
+func TestRestoreRefusesMetadataThatWouldNotBeSuspendedOrIsAnotherCells(t *testing.T) {
+	runWithSeparateCells(t, 2, func(t *testing.T, f *fixture) {
+		earlyPath := f.createBackup(0)
+		require.NoError(t, f.cluster.AddCell(t, 1))
+		otherPath := f.createBackup(1)
+		config := f.newRecoveryConfig(0, disktest.New())
+		_, err := recovery.RestoreBackup(t.Context(), config, earlyPath)
+		require.ErrorContains(t, err, "belongs to a cluster of several cells")
+		_, err = recovery.RestoreBackup(t.Context(), config, otherPath)
+		require.ErrorContains(t, err, "is a coordinator of cell 0")
+
+		f.cluster.Cells[0].KillNodes()
+		config.Cell, config.SkipsFence = new(uint32(0)), true
+		_, err = recovery.RestoreBackup(t.Context(), config, earlyPath)
+		require.ErrorContains(t, err, "the configuration names cells")
+		_, err = recovery.RestoreBackup(t.Context(), config, otherPath)
+		require.ErrorContains(t, err, "belongs to cell 1, expected cell 0")
+	})
+}
+
+// cloneVolumeDisks returns a copy of the disk of each volume of cell 0.
+func (f *fixture) cloneVolumeDisks() (disks []*disktest.FS) {
+	for _, node := range f.cluster.Cells[0].Volumes {
+		disks = append(disks, node.FS.(*disktest.FS).Clone())
+	}
+	return disks
+}
+
+// rollBackCell restarts cell 0 on an earlier result of cloneDisk, and dismisses its volumes. Those keep their marks,
+// but get the witness registers of volumeDisks, because a coordinator does not start below the present ones.
+func (f *fixture) rollBackCell(fs *disktest.FS, volumeDisks []*disktest.FS) error {
+	const number = 0
+	cluster := f.cluster.Cells[number]
+	cluster.KillNodes()
+	cluster.Coordinators[0].FS = fs
+	cluster.Coordinators[0].Start()
+	for index, node := range cluster.Volumes {
+		path := node.FS.PathJoin(node.DataDirectory, "witness")
+		require.NoError(f.t, vfs.CopyAcrossFS(volumeDisks[index], path, node.FS, path))
+		node.Start()
+	}
+	time.Sleep(10 * time.Second)
+	f.connectClients()
+	report, err := f.cells[number].GetReport(f.t.Context())
+	require.NoError(f.t, err)
+	require.NotEmpty(f.t, report.ListAheadVolumes())
+	return f.cells[number].DismissVolumes(f.t.Context(), report.ListAheadVolumes())
+}
+
+func TestDismissalSuspendsTheCellAtTheEpochOfItsSeal(t *testing.T) {
+	runWithCells(t, 2, func(t *testing.T, f *fixture) {
+		f.putKeys("before")
+		volumeDisks := f.cloneVolumeDisks()
+		disks := f.moveAndCloneDisks(noStop)
+		f.putKeys("after")
+		require.NoError(t, f.rollBackCell(disks[0][sealed], volumeDisks))
+		require.NoError(t, f.cluster.Cells[0].WaitUntilWritable(3))
+		require.True(t, f.getReport(0).State.IsSuspended)
+		require.Equal(t, sealed, getMovedPhase(f.getReport(0).SlotTable))
+		f.reconcileCells()
+		f.finishRestore([]int{0})
+	})
+}
+
+func TestDismissalRefusesMetadataWithoutACellList(t *testing.T) {
+	runWithSeparateCells(t, 2, func(t *testing.T, f *fixture) {
+		volumeDisks, fs := f.cloneVolumeDisks(), f.cloneDisk(0)
+		require.NoError(t, f.cluster.AddCell(t, 1))
+		f.putKeys("after")
+		require.ErrorContains(t, f.rollBackCell(fs, volumeDisks), "belongs to a cluster of several cells")
+	})
 }

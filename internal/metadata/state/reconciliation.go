@@ -121,6 +121,7 @@ func (m *Machine) replaceSettings(replacement *protocol.ReplaceSettings) *protoc
 func validateResumption(resumption *protocol.ResumeSlots) error {
 	list := resumption.List
 	err := cmp.Or(validateNextToken(resumption.NextToken),
+		validateRange("number of skipped ranges", len(resumption.SkippedRevisions), 0, protocol.MaxSkippedRangeCount),
 		validateRange("number of lost cells", len(list.GetLostCells()), 0, protocol.MaxCellNumber))
 	for index, record := range list.GetCells() {
 		if err = cmp.Or(err, record.Validate()); index > 0 && record.Cell <= list.Cells[index-1].Cell {
@@ -159,6 +160,7 @@ func (m *Machine) resumeSlots(resumption *protocol.ResumeSlots) *protocol.Outcom
 		}
 		cells.List, cells.Undelivered, cells.ClosedBucket = resumption.List, nil, ""
 		cells.SettingsRevision, cells.ResumeRevision = resumption.SettingsRevision, resumption.ResumeRevision
+		cells.SkippedRevisions = resumption.SkippedRevisions
 		cells.IsSuspended, cells.IsFenced, cells.ReconcileToken = false, false, resumption.NextToken
 	})
 	if m.endMove(); resumption.SuspendsLifecycles {

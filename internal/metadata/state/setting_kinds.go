@@ -112,6 +112,16 @@ func MakeSettingKey(prefix byte, name string) []byte {
 	return append([]byte{prefix}, name...)
 }
 
+// ListBucketSettingKeys returns the keys of the records that a bucket can have.
+func ListBucketSettingKeys(bucketName string) (keys [][]byte) {
+	for _, kind := range settingKinds {
+		if kind.isNamedAfterBucket {
+			keys = append(keys, MakeSettingKey(kind.prefix, bucketName))
+		}
+	}
+	return keys
+}
+
 // nameBucketSetting returns a rule.settingKey for a command that changes a record of its bucket.
 func nameBucketSetting[T interface{ GetBucket() string }](prefix byte) func(T) []byte {
 	return func(message T) []byte { return MakeSettingKey(prefix, message.GetBucket()) }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -41,9 +42,25 @@ func scanSettings(r schema.Reader, keys *protocol.SettingRange) iter.Seq[*protoc
 
 // ReadSettings returns the first page of the records in keys.
 func ReadSettings(r schema.Reader, keys *protocol.SettingRange) *protocol.SettingsPage {
+	return fillSettingsPage(keys, scanSettings(r, keys))
+}
+
+// DivideSettings returns the pages that replace all settings with records, which are in ascending key.
+func DivideSettings(records []*protocol.SettingRecord) (pages []*protocol.SettingsPage) {
+	for keys := new(protocol.SettingRange); ; {
+		page := fillSettingsPage(keys, slices.Values(records))
+		if pages, records = append(pages, page), records[len(page.Records):]; len(records) == 0 {
+			return pages
+		}
+		keys = &protocol.SettingRange{Start: page.Range.End}
+	}
+}
+
+// fillSettingsPage returns the first page of records, which are all that keys has.
+func fillSettingsPage(keys *protocol.SettingRange, records iter.Seq[*protocol.SettingRecord]) *protocol.SettingsPage {
 	page := &protocol.SettingsPage{Range: &protocol.SettingRange{Start: keys.GetStart(), End: keys.GetEnd()}}
 	pageBytes := 0
-	for record := range scanSettings(r, keys) {
+	for record := range records {
 		if pageBytes >= maxSettingsPageBytes {
 			page.Range.End = record.Key
 			break
@@ -82,8 +99,8 @@ func validateSettingsPage(page *protocol.SettingsPage) error {
 	return nil
 }
 
-// installSettings makes the records in the range of a valid page equal to those of the page. It refuses to remove or
-// replace a bucket that has rows.
+// installSettings makes the records in the range of a valid page equal to those of the page. It changes
+// nothing if checkBucketReplacement refuses.
 func (m *Machine) installSettings(page *protocol.SettingsPage, isCommanded bool) (isChanged bool, _ *protocol.Outcome) {
 	nextValues, previousValues := map[string][]byte{}, map[string][]byte{}
 	for _, record := range page.GetRecords() {
@@ -92,11 +109,11 @@ func (m *Machine) installSettings(page *protocol.SettingsPage, isCommanded bool)
 	var removedKeys [][]byte
 	for record := range scanSettings(m.readCurrentRows(), page.GetRange()) {
 		nextValue, isKept := nextValues[string(record.Key)]
-		if record.Key[0] == SettingBucket && (!isKept || !IsSameBucket(record.Value, nextValue)) {
-			if refusal := checkBucketIsEmpty(m.buckets.byName[string(record.Key[1:])]); refusal != nil {
+		if record.Key[0] == SettingBucket {
+			var refusal *protocol.Outcome
+			if isKept, refusal = checkBucketReplacement(m.buckets.byName[string(record.Key[1:])], nextValue); refusal != nil {
 				return false, refusal
 			}
-			isKept = false
 		}
 		if isKept {
 			previousValues[string(record.Key)] = record.Value
@@ -138,11 +155,21 @@ func (r currentStateReader) Get(key []byte) []byte {
 	return r.rowBatch.Get(key)
 }
 
-// IsSameBucket reports whether two values of a SettingBucket record describe the result of one CreateBucket.
-func IsSameBucket(left, right []byte) bool {
-	var a, b protocol.Bucket
-	return cmp.Or(a.UnmarshalVT(left), b.UnmarshalVT(right)) == nil &&
-		a.CreationRevision == b.CreationRevision && a.CreatedUnixMs == b.CreatedUnixMs
+// checkBucketReplacement tells whether b remains when its record gets nextValue, which is nil for none. It refuses a
+// value under which versions of b would be unreachable.
+func checkBucketReplacement(b *bucket, nextValue []byte) (isKept bool, refusal *protocol.Outcome) {
+	if nextValue == nil {
+		return false, checkBucketIsEmpty(b)
+	}
+	next := &protocol.Bucket{}
+	_ = next.UnmarshalVT(nextValue) // It has been validated.
+	if !b.Description.IsSameBucket(next) && !b.usage.HasVersions() {
+		return false, nil
+	}
+	if b.hasVersioning() && next.Versioning == protocol.Versioning_VERSIONING_UNSET {
+		return false, newRefusal(protocol.Code_BUCKET_VERSIONED, "bucket %q has versioning, which cannot be unset", next.Name)
+	}
+	return true, nil
 }
 
 func decodeAccessKeySetting(id string, value []byte) (installSetting, error) {
