@@ -109,6 +109,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Ranking volumes](placement-ranking.md)
 - [Placement by free space](free-space.md)
 - [Failure domains as an invariant](failure-domains.md)
+- [One cluster in three zones](zones.md)
 - [Avoiding slow volumes without skewing placement](write-avoidance.md)
 - [Judging volumes](volume-liveness.md)
 - [Sick nodes](sick-nodes.md)

@@ -27,6 +27,9 @@ simulation saturated those cores as well. A cell lists the terms that each run a
 | 350 | 25 | 0 | 2; 0 |
 | 200 | 25 | 11 | not run |
 
+With gets that continue without a leader and with [zones](zones.md), three further runs of 120 s added no term and had no error. One had 300 ops/s on 2 cores. The other two had 100 ops/s
+each, and shared 2 cores with 8 busy loops.
+
 TCP retransmits after at least 200 ms, so two losses in a row take 400 ms. More heartbeats on the same connection do not help with that.
 
 ## Large processes

@@ -54,11 +54,17 @@ were still backing off, and every put was placed on it.
 A silent connection is closed after at most 5 s, and a volume is down after 2, which gives the 3 s. A process that was only restarted has closed its connections, and is used at once. The rule is
 ignored unless the other volumes span 2 domains, or a leader that was cut off from all volumes would give up a domain for no reason.
 
+One put in a later run still took 1.09 s, 4 s after the return. By reading, a connection was pinged only while it had calls, so one whose last call was cancelled during the partition kept backing off.
+It is now pinged once it is idle, and so closed.
+
 ## Repair
 
 Exactly a third of the volumes is no mass outage, so repair starts after the lost timeout. In the simulation with a timeout of 10 s, it declared the 4 volumes lost, the witnesses changed,
 and after the return every chunk spanned 3 zones again, within the p99 limits. Deferring the repair of a whole zone was rejected: all objects would have 2 replicas for 25 more minutes, the copies
 are paced, and an operator who expects the zone back can announce a maintenance.
+
+After a return, the separation of the chunks that span 2 zones began at once, at 16,000 copies per second. On a leader with one core, the p99 of the following 10 s was 68 ms for gets and 184 ms for puts.
+It now waits for the 3 s above, and starts at 250 copies per second, which the pacers raise by a factor of 1.6 per second.
 
 ## Delay without netem
 
