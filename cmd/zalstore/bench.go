@@ -106,6 +106,8 @@ func addBenchFlags(command *cobra.Command) *benchFlags {
 	flags.Float64Var(&f.workload.OverwritePercent, "overwrite-percent", 0, "share of the puts that overwrite a key")
 	flags.BoolVar(&f.workload.IsUniform, "uniform", false,
 		"read all keys equally often, instead of mostly popular and recent ones")
+	flags.BoolVar(&f.workload.HasAscendingKeys, "ascending-keys", false,
+		"name the keys in the order of their creation, instead of randomly")
 	flags.BoolVar(&f.plan.RequiresOriginReads, "origin", false,
 		"read as a CDN does: --uniform, without the Go client's cache, and fail if over 5% hit a gateway's")
 	flags.IntVar(&f.workload.KeyCount, "keys", 0, "number of initial keys (default 1 GB of objects, at most 50000)")

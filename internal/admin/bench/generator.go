@@ -111,11 +111,14 @@ func (g *Generator) visitKeys(
 	return group.Wait()
 }
 
-// formatKey returns a name of 44 bytes. Consecutive keys are far apart in the key order.
+// formatKey returns a name of 44 bytes. By default, consecutive keys are far apart in the key order.
 func (g *Generator) formatKey(key *keyHistory) string {
 	var block [aes.BlockSize]byte
 	binary.BigEndian.PutUint64(block[:], key.sequence)
 	g.selectCipher(key.sequence).Encrypt(block[:], block[:])
+	if g.workload.HasAscendingKeys {
+		binary.BigEndian.PutUint64(block[:], key.sequence)
+	}
 	digits := hex.AppendEncode(make([]byte, 0, 2*aes.BlockSize), block[:])
 	return "photos/" + string(digits[:8]) + "-" + string(digits[8:]) + ".jpg"
 }

@@ -26,6 +26,8 @@ type Workload struct {
 	OverwritePercent float64 `json:"overwrite_percent"`
 	// IsUniform makes gets select all keys equally often.
 	IsUniform bool `json:"uniform"`
+	// HasAscendingKeys makes the names sort in the order of their creation, as names with a date do.
+	HasAscendingKeys bool `json:"ascending_keys,omitempty"`
 	// RangeBytes, if not 0, makes each get read that many bytes at a random offset.
 	RangeBytes int `json:"range_bytes,omitempty"`
 	// KeyCount is the number of objects that are written before the measurement.
