@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 )
 
@@ -19,6 +20,8 @@ const (
 	// maxSilentIntervals. TCP alone would keep it for minutes, and back off for as long after a partition heals.
 	pingInterval       = time.Second
 	maxSilentIntervals = 4
+	// An idle connection is checked only every idleCheckInterval, because a gateway can have 20,000.
+	idleCheckInterval = 30 * pingInterval
 )
 
 type connectionFailure struct {
@@ -35,6 +38,9 @@ type clientConnection struct {
 	readCount        atomic.Uint64
 	lastCallID       atomic.Uint64
 	calls            callTable
+	// While isIdle is set, the next call notifies resumed.
+	isIdle  atomic.Bool
+	resumed async.Signal
 	// hasCancelledCall makes the connection ping once it is idle. The request may be unacknowledged, and TCP would then
 	// back off for as long as a partition lasts, and delay the first call after it.
 	hasCancelledCall atomic.Bool
@@ -47,6 +53,9 @@ func (c *clientConnection) startCall(
 	expected expectation, request Message, payload *buffer.Buffer, call pendingCall, mode sendMode,
 ) (uint64, error) {
 	header, callID := frameHeader{kind: kindRequest, methodID: call.method.id}, c.lastCallID.Add(1)
+	if c.isIdle.Load() && c.isIdle.Swap(false) {
+		c.resumed.Notify()
+	}
 	if call.callback == nil {
 		return 0, c.enqueueRequest(expected, header, request, payload, mode)
 	}
@@ -111,6 +120,7 @@ func (c *clientConnection) run(ctx context.Context, network Network, pingPhase t
 		})
 		return
 	}
+	c.resumed = async.NewSignal()
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.writer.run(connection) })
 	group.Go(func() error { return c.readReplies(connection) })
@@ -147,9 +157,26 @@ func (c *clientConnection) monitorPeer(ctx context.Context, pingPhase time.Time)
 		} else if c.hasCancelledCall.Swap(false) || isInUse || silentIntervals > 0 {
 			silentIntervals++
 			_ = c.writer.enqueue(frameHeader{kind: kindPing}, nil, nil)
+		} else {
+			c.waitWhileIdle(ctx, lastCallID, pingPhase)
 		}
 	}
 	return fmt.Errorf("peer was silent for %v", maxSilentIntervals*pingInterval)
+}
+
+// waitWhileIdle returns once a call after lastCallID has started, or within idleCheckInterval, because the late reply
+// to a cancelled call can need a receipt.
+func (c *clientConnection) waitWhileIdle(ctx context.Context, lastCallID uint64, pingPhase time.Time) {
+	c.isIdle.Store(true)
+	defer c.isIdle.Store(false)
+	if c.lastCallID.Load() != lastCallID {
+		return
+	}
+	select {
+	case <-ctx.Done():
+	case <-c.resumed:
+	case <-time.After(idleCheckInterval - time.Since(pingPhase)%idleCheckInterval):
+	}
 }
 
 func (c *clientConnection) readReplies(connection net.Conn) error {
