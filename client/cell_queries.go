@@ -103,6 +103,9 @@ func (c *Client) queryOwners(
 		results, err := c.queryCells(ctx, owners, newQueries(owners))
 		if err != nil && isClusterFailure(err) && len(current.Cells) > 1 {
 			current.RequestViews() // The failed cell may own no slot any more.
+			if hasLostOwner(owners, c.cells.GetMap().ListOwners()) && ctx.Err() == nil {
+				continue
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -115,6 +118,13 @@ func (c *Client) queryOwners(
 			return nil, protocol.WithCode(protocol.Code_UNAVAILABLE, err)
 		}
 	}
+}
+
+// hasLostOwner reports whether a cell of earlier is not among current.
+func hasLostOwner(earlier, current []routing.Cell[*cellClient]) bool {
+	return slices.ContainsFunc(earlier, func(cell routing.Cell[*cellClient]) bool {
+		return !slices.ContainsFunc(current, func(other routing.Cell[*cellClient]) bool { return other.State == cell.State })
+	})
 }
 
 // broadcastQuery is queryOwners with the same query for each cell.

@@ -388,3 +388,36 @@ func TestRevocationInOneCellStopsTheKey(t *testing.T) {
 		require.ErrorIs(t, revoker.RevokeAccessKey(ctx, "ZKUNKNOWN"), client.ErrAccessKeyNotFound)
 	})
 }
+
+func TestConfiguredCellThatIsLostDelaysNoCall(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cells := clustertest.StartJoinedCells(t, cellCount, smallCell)
+		require.NoError(t, newFixture(t, cells.Cells[0], clientHost, client.Config{}).CreateBucket(t.Context(), bucket))
+		moveSlots(t, cells.Cells[0], cells.Cells[1], slot.NewFullSet())
+		isolateCell(cells.Cells[0])
+		_, err := reconcile.Run(t.Context(), cells.NewReconcileConfig(1), reconcile.Options{LostCells: []uint32{0}})
+		require.NoError(t, err)
+		connect := func() *fixture {
+			return newFixture(t, cells.Cells[0], "other-client", client.Config{OtherCells: listOtherCells(cells)})
+		}
+		require.Less(t, measureDuration(func() {
+			_, err := connect().List(t.Context(), bucket, nil)
+			require.NoError(t, err)
+			_, err = connect().GetLifecycle(t.Context(), bucket)
+			require.NoError(t, err)
+			require.NoError(t, connect().CreateBucket(t.Context(), "albums"))
+		}), 2*time.Second)
+	})
+}
+
+func TestGetLeavesAFormerOwnerThatIsDown(t *testing.T) {
+	runWithCells(t, func(t *testing.T, store *fixture, cells *clustertest.Cells) {
+		key := findKeyInCell("photo", 0)
+		store.putContent(key, []byte("content"))
+		moveSlots(t, cells.Cells[0], cells.Cells[1], slot.DivideEqually(0, cellCount))
+		isolateCell(cells.Cells[0])
+		time.AfterFunc(time.Second, func() { store.requireAbsent(findKeyInCell("other", 1)) })
+		store.requireContent(key, []byte("content"))
+	})
+}

@@ -78,12 +78,13 @@ func (c *Client) readLifecycle(ctx context.Context, bucket string) (*protocol.Li
 	if err := validateBucketName(bucket); err != nil {
 		return nil, err
 	}
-	home := c.cells.FindCell(homeTarget)
-	if err := c.checkAdmission(ctx, home, admission.Read); err != nil {
+	if err := c.checkAdmission(ctx, c.cells.FindCell(homeTarget), admission.Read); err != nil {
 		return nil, err
 	}
 	request := &protocol.GetLifecycleRequest{Bucket: bucket}
-	stored, err := routing.CallAny(ctx, home.router, protocol.MethodGetLifecycle, request)
+	stored, err := callOwner(ctx, c, homeTarget, func(home *cellClient) (*protocol.Lifecycle, error) {
+		return routing.CallAny(ctx, home.router, protocol.MethodGetLifecycle, request)
+	})
 	return stored, exportError(protocol.WithoutEffect(err))
 }
 

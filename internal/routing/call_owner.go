@@ -61,7 +61,10 @@ func CallOwner[T comparable, Result any](
 			return attemptResult, nil
 		}
 		refusal := findSlotRefusal(err)
-		if refusal == nil {
+		if refusal == nil && redirect.hasOwnerChanged(ctx, state, err) {
+			state = zero
+			continue
+		} else if refusal == nil {
 			outcome, _ := any(attemptResult).(*protocol.Outcome)
 			return attemptResult, redirect.finishFailure(current, err, outcome != nil)
 		}
@@ -77,7 +80,8 @@ type redirection[T comparable] struct {
 	target          Target[T]
 	mayHaveExecuted bool
 	// hasFollowedPeer keeps two cells that name each other from getting calls without a pause.
-	hasFollowedPeer bool
+	hasFollowedPeer   bool
+	hasLeftFailedCell bool
 }
 
 // waitForOwner waits for a view of any cell that has sent none. router belongs to one of them.
@@ -87,6 +91,17 @@ func (r *redirection[T]) waitForOwner(ctx context.Context, current *Map[T], rout
 		return newAbandonedError(err, r.mayHaveExecuted)
 	}
 	return nil
+}
+
+// hasOwnerChanged reports whether to repeat a call that has failed with err in state, because that cell did not
+// execute it and the map now has another.
+func (r *redirection[T]) hasOwnerChanged(ctx context.Context, state T, err error) bool {
+	if r.hasLeftFailedCell || ctx.Err() != nil || protocol.GetCode(err) != protocol.Code_UNAVAILABLE ||
+		r.cells.FindCell(r.target) == state {
+		return false
+	}
+	r.hasLeftFailedCell = true
+	return true
 }
 
 // finishFailure returns the error of a call whose last attempt has failed with err, which is no refusal of its slot.

@@ -176,6 +176,11 @@ func (c *Cells[T]) selectMembers() (members []*cellEntry[T]) {
 			return cmp.Compare(left.number, right.number)
 		})
 	}
+	for _, entry := range c.entries {
+		if entry.isRetired = entry.isRetired || slices.Contains(c.list.LostCells, entry.number); entry.isRetired {
+			entry.router.cancel() // Its calls are repeated in another cell.
+		}
+	}
 	for _, record := range c.list.Cells {
 		index := slices.IndexFunc(c.entries, func(entry *cellEntry[T]) bool {
 			return entry.number == record.Cell && !entry.isRetired
