@@ -45,9 +45,13 @@ func TestNodeSurvivesTheReaderOfItsLog(t *testing.T) {
 func TestUnitsRestartAfterEveryExit(t *testing.T) {
 	paths, err := filepath.Glob("../deploy/systemd/*.service")
 	require.NoError(t, err)
-	require.Len(t, paths, 3)
+	require.Len(t, paths, 4)
 	for _, path := range paths {
 		unit := string(readFile(t, path))
+		if filepath.Base(path) == "zalstore-backup.service" { // It is no node, and ends after a success.
+			require.Contains(t, unit, "\nRestart=on-failure\n")
+			continue
+		}
 		require.Contains(t, unit, "\nRestart=always\n", path)
 		require.Contains(t, unit, "\nStartLimitIntervalSec=0\n", path)
 		require.NotContains(t, unit, "RestartPreventExitStatus", path)

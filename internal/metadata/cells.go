@@ -19,7 +19,8 @@ func (s *Store) ReportCell(request *protocol.CellReportRequest) (*protocol.CellR
 		report := &protocol.CellReport{
 			State: cells, SlotTable: schema.GetSlotTable(r), ClusterVersion: row.ClusterVersion,
 			RootKeyHash: row.RootKeyHash, EarliestUnixMs: row.EarliestUnixMs, LastPlaintextId: row.LastPlaintextId,
-			IsListBackedUp: state.IsBackedUp(row, cells.ListIndex), LastBackupIndex: row.LastBackupIndex,
+			SuspendedLifecycleCount: row.SuspendedLifecycleCount,
+			IsListBackedUp:          state.IsBackedUp(row, cells.ListIndex), LastBackupIndex: row.LastBackupIndex,
 			HasBucketRows: schema.GetBucket(r, request.Bucket) != nil && schema.GetUsage(r, request.Bucket).HasVersions(),
 		}
 		if request.IncludesRevokedIds && request.KnownRevokedDigest != cells.RevokedDigest {

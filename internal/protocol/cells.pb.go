@@ -1411,10 +1411,11 @@ type CellReport struct {
 	EarliestUnixMs  int64  `protobuf:"varint,8,opt,name=earliest_unix_ms,json=earliestUnixMs,proto3" json:"earliest_unix_ms,omitempty"`
 	LastPlaintextId uint64 `protobuf:"varint,9,opt,name=last_plaintext_id,json=lastPlaintextId,proto3" json:"last_plaintext_id,omitempty"`
 	// A recorded backup contains the entry CellState.list_index.
-	IsListBackedUp  bool   `protobuf:"varint,10,opt,name=is_list_backed_up,json=isListBackedUp,proto3" json:"is_list_backed_up,omitempty"`
-	LastBackupIndex uint64 `protobuf:"varint,11,opt,name=last_backup_index,json=lastBackupIndex,proto3" json:"last_backup_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	IsListBackedUp          bool   `protobuf:"varint,10,opt,name=is_list_backed_up,json=isListBackedUp,proto3" json:"is_list_backed_up,omitempty"`
+	LastBackupIndex         uint64 `protobuf:"varint,11,opt,name=last_backup_index,json=lastBackupIndex,proto3" json:"last_backup_index,omitempty"`
+	SuspendedLifecycleCount uint64 `protobuf:"varint,12,opt,name=suspended_lifecycle_count,json=suspendedLifecycleCount,proto3" json:"suspended_lifecycle_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
@@ -1524,6 +1525,13 @@ func (x *CellReport) GetLastBackupIndex() uint64 {
 	return 0
 }
 
+func (x *CellReport) GetSuspendedLifecycleCount() uint64 {
+	if x != nil {
+		return x.SuspendedLifecycleCount
+	}
+	return 0
+}
+
 var File_internal_protocol_cells_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_cells_proto_rawDesc = "" +
@@ -1627,7 +1635,7 @@ const file_internal_protocol_cells_proto_rawDesc = "" +
 	"\x11CellReportRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x120\n" +
 	"\x14includes_revoked_ids\x18\x02 \x01(\bR\x12includesRevokedIds\x120\n" +
-	"\x14known_revoked_digest\x18\x03 \x01(\x06R\x12knownRevokedDigest\"\xe5\x03\n" +
+	"\x14known_revoked_digest\x18\x03 \x01(\x06R\x12knownRevokedDigest\"\xa1\x04\n" +
 	"\n" +
 	"CellReport\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.zalstore.v1.CellStateR\x05state\x12/\n" +
@@ -1643,7 +1651,8 @@ const file_internal_protocol_cells_proto_rawDesc = "" +
 	"\x11last_plaintext_id\x18\t \x01(\x04R\x0flastPlaintextId\x12)\n" +
 	"\x11is_list_backed_up\x18\n" +
 	" \x01(\bR\x0eisListBackedUp\x12*\n" +
-	"\x11last_backup_index\x18\v \x01(\x04R\x0flastBackupIndexB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	"\x11last_backup_index\x18\v \x01(\x04R\x0flastBackupIndex\x12:\n" +
+	"\x19suspended_lifecycle_count\x18\f \x01(\x04R\x17suspendedLifecycleCountB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_cells_proto_rawDescOnce sync.Once

@@ -531,6 +531,7 @@ func (m *CellReport) CloneVT() *CellReport {
 	r.LastPlaintextId = m.LastPlaintextId
 	r.IsListBackedUp = m.IsListBackedUp
 	r.LastBackupIndex = m.LastBackupIndex
+	r.SuspendedLifecycleCount = m.SuspendedLifecycleCount
 	if rhs := m.RevokedIds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1234,6 +1235,9 @@ func (this *CellReport) EqualVT(that *CellReport) bool {
 		return false
 	}
 	if this.LastBackupIndex != that.LastBackupIndex {
+		return false
+	}
+	if this.SuspendedLifecycleCount != that.SuspendedLifecycleCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2500,6 +2504,11 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuspendedLifecycleCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspendedLifecycleCount))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.LastBackupIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBackupIndex))
 		i--
@@ -3099,6 +3108,9 @@ func (m *CellReport) SizeVT() (n int) {
 	}
 	if m.LastBackupIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBackupIndex))
+	}
+	if m.SuspendedLifecycleCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SuspendedLifecycleCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6164,6 +6176,25 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastBackupIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendedLifecycleCount", wireType)
+			}
+			m.SuspendedLifecycleCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspendedLifecycleCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -147,7 +147,7 @@ func TestReleaseArchiveRunsInitializedCluster(t *testing.T) {
 	volumeRoot := installRole(t, root, instructions, "volume", "volume.secret")
 	gatewayRoot := installRole(t, root, instructions, "gateway", "client.secret")
 	unitPrefix := filepath.Join(unpacked, "systemd", "zalstore-")
-	for _, unit := range []string{"coordinator@", "volume@", "gateway"} {
+	for _, unit := range []string{"coordinator@", "volume@", "gateway", "backup"} {
 		verifyUnit(t, root, unitPrefix+unit+".service")
 	}
 	for index := range 3 {

@@ -260,18 +260,17 @@ func TestRestoreRefusesMetadataThatWouldNotBeSuspendedOrIsAnotherCells(t *testin
 	})
 }
 
-// cloneVolumeDisks returns a copy of the disk of each volume of cell 0.
-func (f *fixture) cloneVolumeDisks() (disks []*disktest.FS) {
-	for _, node := range f.cluster.Cells[0].Volumes {
+// cloneVolumeDisks returns a copy of the disk of each volume of a cell.
+func (f *fixture) cloneVolumeDisks(number int) (disks []*disktest.FS) {
+	for _, node := range f.cluster.Cells[number].Volumes {
 		disks = append(disks, node.FS.(*disktest.FS).Clone())
 	}
 	return disks
 }
 
-// rollBackCell restarts cell 0 on an earlier result of cloneDisk, and dismisses its volumes. Those keep their marks,
+// rollBackCell restarts a cell on an earlier result of cloneDisk. Its volumes keep their marks,
 // but get the witness registers of volumeDisks, because a coordinator does not start below the present ones.
-func (f *fixture) rollBackCell(fs *disktest.FS, volumeDisks []*disktest.FS) error {
-	const number = 0
+func (f *fixture) rollBackCell(number int, fs *disktest.FS, volumeDisks []*disktest.FS) {
 	cluster := f.cluster.Cells[number]
 	cluster.KillNodes()
 	cluster.Coordinators[0].FS = fs
@@ -283,6 +282,9 @@ func (f *fixture) rollBackCell(fs *disktest.FS, volumeDisks []*disktest.FS) erro
 	}
 	time.Sleep(10 * time.Second)
 	f.connectClients()
+}
+
+func (f *fixture) dismissVolumes(number int) error {
 	report, err := f.cells[number].GetReport(f.t.Context())
 	require.NoError(f.t, err)
 	require.NotEmpty(f.t, report.ListAheadVolumes())
@@ -292,10 +294,11 @@ func (f *fixture) rollBackCell(fs *disktest.FS, volumeDisks []*disktest.FS) erro
 func TestDismissalSuspendsTheCellAtTheEpochOfItsSeal(t *testing.T) {
 	runWithCells(t, 2, func(t *testing.T, f *fixture) {
 		f.putKeys("before")
-		volumeDisks := f.cloneVolumeDisks()
+		volumeDisks := f.cloneVolumeDisks(0)
 		disks := f.moveAndCloneDisks(noStop)
 		f.putKeys("after")
-		require.NoError(t, f.rollBackCell(disks[0][sealed], volumeDisks))
+		f.rollBackCell(0, disks[0][sealed], volumeDisks)
+		require.NoError(t, f.dismissVolumes(0))
 		require.NoError(t, f.cluster.Cells[0].WaitUntilWritable(3))
 		require.True(t, f.getReport(0).State.IsSuspended)
 		require.Equal(t, sealed, getMovedPhase(f.getReport(0).SlotTable))
@@ -306,9 +309,10 @@ func TestDismissalSuspendsTheCellAtTheEpochOfItsSeal(t *testing.T) {
 
 func TestDismissalRefusesMetadataWithoutACellList(t *testing.T) {
 	runWithSeparateCells(t, 2, func(t *testing.T, f *fixture) {
-		volumeDisks, fs := f.cloneVolumeDisks(), f.cloneDisk(0)
+		volumeDisks, fs := f.cloneVolumeDisks(0), f.cloneDisk(0)
 		require.NoError(t, f.cluster.AddCell(t, 1))
 		f.putKeys("after")
-		require.ErrorContains(t, f.rollBackCell(fs, volumeDisks), "belongs to a cluster of several cells")
+		f.rollBackCell(0, fs, volumeDisks)
+		require.ErrorContains(t, f.dismissVolumes(0), "belongs to a cluster of several cells")
 	})
 }

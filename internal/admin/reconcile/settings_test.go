@@ -254,3 +254,31 @@ func TestRepeatedRestoreFromALaterBackupKeepsItsBucketsAndVersions(t *testing.T)
 		require.Equal(t, client.VersioningEnabled, described.Versioning)
 	})
 }
+
+func TestHomeCellShowsTheSuspendedRulesOfARolledBackCell(t *testing.T) {
+	runWithCells(t, 2, func(t *testing.T, f *fixture) {
+		ctx := t.Context()
+		require.NoError(t, f.store.SetLifecycle(ctx, bucket, client.LifecycleRule{ID: "old", ExpireAfter: 24 * time.Hour}))
+		volumeDisks := f.cloneVolumeDisks(1)
+		time.Sleep(10 * time.Millisecond)
+		fs := f.cloneDisk(1)
+		// Only one volume hears of the entries that are lost, so the cell keeps serving.
+		for _, node := range f.cluster.Cells[1].Volumes[1:] {
+			node.Kill()
+		}
+		require.NoError(t, f.cells[1].SetRepairRate(ctx, 1<<20))
+		time.Sleep(time.Second)
+		f.rollBackCell(1, fs, volumeDisks)
+		require.EqualValues(t, 1, f.getReport(1).SuspendedLifecycleCount)
+
+		require.NoError(t, f.store.UpdateLifecycle(ctx, bucket, func(lifecycle *client.Lifecycle) error {
+			require.True(t, lifecycle.Suspended)
+			lifecycle.Suspended = false
+			return nil
+		}))
+		time.Sleep(3 * time.Second)
+		for number := range 2 {
+			require.Zero(t, f.getReport(number).SuspendedLifecycleCount)
+		}
+	})
+}

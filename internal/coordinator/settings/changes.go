@@ -111,10 +111,27 @@ func (s *Service) finishEarlierChanges(ctx context.Context) error {
 			return err
 		}
 	}
+	if own.Undelivered == nil && s.lacksSuspension(reports) {
+		// Clients read the rules here, and would otherwise end another cell's suspension without having seen it.
+		suspension := &protocol.Command_SuspendLifecycles{SuspendLifecycles: &protocol.SuspendLifecycles{}}
+		if _, err := s.config.Proposer.Apply(ctx, &protocol.Command{Operation: suspension}); err != nil {
+			return err
+		}
+	}
 	if err := s.deliverChange(ctx); err != nil {
 		return err
 	}
 	return s.reopenBucket(ctx)
+}
+
+// lacksSuspension reports whether another cell has suspended lifecycle rules that this one has not (R20).
+func (s *Service) lacksSuspension(reports map[uint32]*protocol.CellReport) bool {
+	for _, report := range reports {
+		if report.SuspendedLifecycleCount > s.config.Store.CountSuspendedLifecycles() {
+			return true
+		}
+	}
+	return false
 }
 
 // checkIsInStep returns an error unless the cell with state other lacks at most the undelivered change of the home

@@ -44,9 +44,10 @@ func (s *Service) pollCells(ctx context.Context) error {
 			s.suspendIfLost(ctx, report.State.List))
 	}
 	switch {
-	case own.CheckNotReconciling() != nil || own.Undelivered == nil && own.ClosedBucket == "":
+	case own.CheckNotReconciling() != nil:
 	case !own.IsHomeCell():
 		errs = append(errs, s.confirmIfDelivered(ctx, own, reports))
+	case own.Undelivered == nil && own.ClosedBucket == "" && !s.lacksSuspension(reports):
 	case gatherErr == nil && s.changeLock.TryAcquire(1):
 		defer s.changeLock.Release(1)
 		errs = append(errs, s.finishEarlierChanges(ctx))
