@@ -11,6 +11,7 @@ import (
 	"github.com/zalvora/zalstore/client/internal/splitter"
 	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/base/spool"
+	"github.com/zalvora/zalstore/internal/base/stripecode"
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -45,6 +46,9 @@ type Client struct {
 func New(config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, classifyError(ErrInvalidArgument, err)
+	}
+	if err := stripecode.CheckGoldenVectors(); err != nil {
+		return nil, err
 	}
 	seeds, err := config.listSeeds()
 	if err != nil {

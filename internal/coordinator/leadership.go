@@ -20,6 +20,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/coordinator/rollback"
 	"github.com/zalvora/zalstore/internal/coordinator/settings"
+	"github.com/zalvora/zalstore/internal/coordinator/transition"
 	"github.com/zalvora/zalstore/internal/coordinator/txn"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -46,6 +47,7 @@ type leadership struct {
 	proposer         *proposer.Proposer
 	transactions     *txn.Manager
 	repair           *repair.Manager
+	transitions      *transition.Manager
 	markIssuer       *rollback.Issuer
 	links            *links.Supervisor
 	registry         *registry.Registry
@@ -167,6 +169,7 @@ func (c *coordinator) newLeadership(ctx context.Context, term uint64, cancel con
 		CollectVoterViews: leader.links.CollectVoterViews,
 		Logger:            logger,
 	})
+	leader.transitions = leader.newTransitionManager(logger)
 	leader.registry = registry.New(registry.Config{
 		ClusterID:      leader.clusterID,
 		Address:        c.config.AdvertiseAddress,
@@ -183,7 +186,8 @@ func (c *coordinator) newLeadership(ctx context.Context, term uint64, cancel con
 	leader.moves = c.newMoveManager(leader, logger)
 	leader.admin = &admin.Service{
 		Node: c.node, StateChecker: c.stateChecker, Store: c.store, Liveness: c.liveness, Proposer: leader.proposer,
-		Repair: leader.repair, Client: c.client, Transactions: leader.transactions,
+		GetStripeStatus: leader.transitions.GetStatus,
+		Repair:          leader.repair, Client: c.client, Transactions: leader.transactions,
 		Counter: c.repairCounter, ListRefusedRegistrations: leader.registry.ListRefusals,
 		DescribeBrokenLinks: leader.links.DescribeBrokenLinks, CollectVoterViews: leader.links.CollectVoterViews,
 		GetSlowReason: leader.links.GetSlowReason, ListUncheckedVolumes: c.marks.ListUncheckedVolumes,

@@ -2,14 +2,17 @@ package coordinator
 
 import (
 	"context"
+	"log/slog"
+	"sync"
 
 	"github.com/zalvora/zalstore/internal/coordinator/expiry"
+	"github.com/zalvora/zalstore/internal/coordinator/transition"
 	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 func (l *leadership) runLifecycleRules(ctx context.Context) {
-	expiry.Run(ctx, expiry.Config{
+	config := expiry.Config{
 		Store:                  l.store,
 		Proposer:               l.proposer,
 		GetConfirmedUnixMillis: l.node.GetConfirmedUnixMillis,
@@ -20,6 +23,19 @@ func (l *leadership) runLifecycleRules(ctx context.Context) {
 		RequestLogger:          l.config.RequestLogger,
 		WriteThroughLog:        l.config.WriteThroughLog,
 		SubmitExpiry:           l.transactions.Expire,
+	}
+	var tasks sync.WaitGroup
+	tasks.Go(func() { expiry.RunTransitions(ctx, config, l.transitions.ConvertPage) })
+	tasks.Go(func() { l.transitions.DropFormerReplicas(ctx) })
+	expiry.Run(ctx, config)
+	tasks.Wait()
+	l.transitions.Wait()
+}
+
+func (l *leadership) newTransitionManager(logger *slog.Logger) *transition.Manager {
+	return transition.NewManager(transition.Config{
+		Store: l.store, GetVolumes: l.liveness.GetSnapshot, Proposer: l.proposer, Transactions: l.transactions,
+		Repair: l.repair, IsHistoryChecked: l.acceptsDeletes, CheckCoordinatorSpace: l.checkCoordinatorSpace, Logger: logger,
 	})
 }
 

@@ -18,6 +18,8 @@ const maxPageExpiryCount = 1024
 type LifecyclePage struct {
 	// Expiries must be logged in this order, in which a delete marker follows the versions that it hides.
 	Expiries []*protocol.ExpireByRule
+	// Transitions takes the place of Expiries in a scan that converts.
+	Transitions []DueTransition
 	// RowCount is the number of rows that were read.
 	RowCount int
 	// NextCursor is nil at the end of a cycle.
@@ -140,6 +142,13 @@ func (b *lifecyclePageBuilder) visitVersion(rowKey, value []byte) (hasRoom bool)
 	version := schema.DecodeObject(b.reader, rowKey, value)
 	subject := lifecycle.DescribeVersion(key, &version)
 	subject.NewerCount = uint32(len(b.newerIDs))
+	if b.scan.ID.IsTransition() {
+		if !version.IsStriped() && b.scan.rules.IsTransitionDue(&subject, b.clock) {
+			b.addTransition(schema.DecodeOwner(b.reader, rowKey, value), &version)
+		}
+		b.countVersion(&version)
+		return len(b.page.Transitions) < maxPageExpiryCount
+	}
 	expiry := b.findExpiry(&subject)
 	if expiry == nil || version.IsDeleteMarker {
 		b.countVersion(&version)

@@ -63,6 +63,14 @@ type LifecycleScan struct {
 	unfinishedCursor []byte
 }
 
+// CloneAt returns an independent scan whose next page begins at cursor.
+func (s *LifecycleScan) CloneAt(cursor []byte) *LifecycleScan {
+	return &LifecycleScan{
+		Bucket: s.Bucket, ID: s.ID, Lifecycle: s.Lifecycle, Progress: &protocol.LifecycleProgress{Cursor: cursor},
+		rules: s.rules, rowPrefix: s.rowPrefix,
+	}
+}
+
 // ListLifecycleScans returns the scans of the bucket's lifecycle, or none if that is absent or suspended.
 func (s *Store) ListLifecycleScans(bucketName string) ([]*LifecycleScan, error) {
 	return readStore(s, func(_ *database, r *reader) ([]*LifecycleScan, error) {
@@ -98,8 +106,12 @@ func (r *reader) listLifecycleScans(bucketName string) (scans []*LifecycleScan) 
 func describeLifecycleScan(key []byte) dumpedFields {
 	bucketName, encodedID, _ := bytes.Cut(key[1:], []byte{0})
 	id := lifecycle.ScanID(encodedID)
-	return dumpedFields{
+	fields := dumpedFields{
 		"bucket": string(bucketName), "table": string(id.GetTable()), "period_ms": id.GetPeriodMillis(),
 		"prefix": id.GetPrefix(),
 	}
+	if id.IsTransition() {
+		fields["is_transition"] = true
+	}
+	return fields
 }

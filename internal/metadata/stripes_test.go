@@ -323,12 +323,22 @@ func TestStripesObeyDomainLimits(t *testing.T) {
 func TestDrainsLeaveRoomForTheWidestStripe(t *testing.T) {
 	f := newStripeFixture(t)
 	f.convertObject()
-	generation := f.GetSharedChunks().Generation
 	for id := range protocol.VolumeID(5) {
 		f.mustSucceed(f.setVolumeState(id+1, protocol.VolumeState_VOLUME_DRAINING))
 	}
 	require.Contains(t, f.setVolumeState(6, protocol.VolumeState_VOLUME_DRAINING).Message, "would leave 4 active volumes")
-	require.Equal(t, generation+1, f.GetSharedChunks().Generation, "5 domains have other limits than 6")
+}
+
+func TestChangeOfSeparationLimitStartsRecount(t *testing.T) {
+	f := newStripeFixture(t)
+	for number := 1; number <= stripeVolumeCount; number++ {
+		f.setDomain(number, "rack")
+	}
+	f.convertObject()
+	generation := f.GetSharedChunks().Generation
+	f.mustSucceed(f.apply(newRegistration(stripeVolumeCount + 1)))
+	require.Equal(t, generation+1, f.GetSharedChunks().Generation)
+	require.EqualValues(t, 4, f.GetStripeCounts().Shapes[0].SeparationLimit)
 }
 
 func TestNoncurrentVersionIsConverted(t *testing.T) {

@@ -15,6 +15,8 @@ type Domains struct {
 	// volumes is indexed by volume ID.
 	volumes []volumeDomain
 	count   int
+	// capacities holds, by a limit per domain, the fragments of one stripe that fit on the volumes of count.
+	capacities [protocol.MaxShardCount + 1]int
 }
 
 type volumeDomain struct {
@@ -30,7 +32,7 @@ func NewDomains(volumes []*protocol.Volume) *Domains {
 	if len(volumes) > 0 {
 		d.volumes = make([]volumeDomain, volumes[len(volumes)-1].VolumeId+1)
 	}
-	idsByName, countedIDs := map[string]protocol.VolumeID{}, map[protocol.VolumeID]bool{}
+	idsByName, volumeCounts := map[string]protocol.VolumeID{}, map[protocol.VolumeID]int{}
 	for _, volume := range volumes {
 		name := protocol.NormalizeFailureDomain(volume.FailureDomain)
 		if name == "" || idsByName[name] == 0 {
@@ -39,10 +41,13 @@ func NewDomains(volumes []*protocol.Volume) *Domains {
 		isLost := volume.State == protocol.VolumeState_VOLUME_LOST
 		d.volumes[volume.VolumeId] = volumeDomain{domainID: idsByName[name], isLost: isLost}
 		if isLost || volume.State == protocol.VolumeState_VOLUME_ACTIVE {
-			countedIDs[idsByName[name]] = true
+			volumeCounts[idsByName[name]]++
+			for limit := volumeCounts[idsByName[name]]; limit < len(d.capacities); limit++ {
+				d.capacities[limit]++
+			}
 		}
 	}
-	d.count = len(countedIDs)
+	d.count = len(volumeCounts)
 	return d
 }
 
@@ -71,10 +76,10 @@ func (d *Domains) CountSpanned(ids []protocol.VolumeID) int {
 	return len(domainIDs)
 }
 
-// IsShared reports whether two replicas of a chunk are in one domain, or a stripe exceeds the domain limit.
+// IsShared reports whether two replicas of a chunk are in one domain, or a stripe exceeds GetSeparationLimit.
 func (d *Domains) IsShared(ids ChunkVolumes) bool {
 	if ids.Layout.IsStripe() {
-		return d.exceedsDomainLimit(&ids)
+		return d.ExceedsLimit(ids.List(), d.GetSeparationLimit(ids.Layout))
 	}
 	return !CanSeparate(ids.Layout, d.CountSpanned(ids.List()))
 }

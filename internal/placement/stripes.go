@@ -2,59 +2,39 @@ package placement
 
 import "github.com/zalvora/zalstore/internal/protocol"
 
-// DomainTier groups the numbers of failure domains that have the same domain limits.
-type DomainTier uint32
+// A cluster of fewer volumes may use protocol.MinParityFragmentCount.
+const minLargeClusterVolumeCount = 8
 
-const (
-	tierOneDomain DomainTier = iota
-	tierTwoDomains
-	tierFewDomains
-	tierManyDomains
-)
-
-const (
-	minFewDomainCount  = 3
-	minManyDomainCount = 6
-	// A cluster of fewer volumes may use protocol.MinParityFragmentCount.
-	minLargeClusterVolumeCount = 8
-)
-
-// GetTier returns the tier of the number of domains.
-func (d *Domains) GetTier() DomainTier {
-	switch {
-	case d.count >= minManyDomainCount:
-		return tierManyDomains
-	case d.count >= minFewDomainCount:
-		return tierFewDomains
-	case d.count == 2:
-		return tierTwoDomains
-	default:
-		return tierOneDomain
-	}
-}
-
-// GetDomainLimit returns the most fragments of a stripe with layout that one failure domain may hold (R29). Within it,
-// the stripe survives one of 2 domains, one of 3 to 5 and a further volume, and two of 6 or more.
+// GetDomainLimit returns the most fragments that a conversion to layout puts into one failure domain (R29). The stripe
+// then survives one of 2 domains, one of 3 to 5 and a further volume, and two of 6 or more.
 func (d *Domains) GetDomainLimit(layout protocol.Layout) int {
-	switch d.GetTier() {
-	case tierManyDomains:
+	switch {
+	case d.count >= 6:
 		return layout.CountRedundant() / 2
-	case tierFewDomains:
+	case d.count >= 3:
 		return layout.CountRedundant() - 1
-	case tierTwoDomains:
-		return layout.CountRedundant()
 	default:
-		return layout.CountShards()
+		return d.GetCopyLimit(layout)
 	}
 }
 
 // GetCopyLimit returns the number of fragments above which no copy raises a failure domain, so that the stripe still
 // survives the loss of that domain.
 func (d *Domains) GetCopyLimit(layout protocol.Layout) int {
-	if d.GetTier() == tierOneDomain {
+	if d.count < 2 {
 		return layout.CountShards()
 	}
 	return layout.CountRedundant()
+}
+
+// GetSeparationLimit returns the number of fragments above which repair moves some out of a failure domain. It is the
+// domain limit, or the lowest that the volumes allow if they have changed since the shape was selected.
+func (d *Domains) GetSeparationLimit(layout protocol.Layout) int {
+	limit := d.GetDomainLimit(layout)
+	for limit < layout.CountShards() && d.capacities[limit] < layout.CountShards() {
+		limit++
+	}
+	return limit
 }
 
 // CountInDomainOf returns how many of the volumes ids are in the failure domain of the volume memberID.
@@ -68,11 +48,10 @@ func (d *Domains) CountInDomainOf(memberID protocol.VolumeID, ids []protocol.Vol
 	return count
 }
 
-// exceedsDomainLimit takes the volumes of a stripe.
-func (d *Domains) exceedsDomainLimit(ids *ChunkVolumes) bool {
-	limit := d.GetDomainLimit(ids.Layout)
-	for index, id := range ids.List() {
-		if d.CountInDomainOf(id, ids.List()[index:]) > limit {
+// ExceedsLimit reports whether more than limit of the volumes ids are in one failure domain.
+func (d *Domains) ExceedsLimit(ids []protocol.VolumeID, limit int) bool {
+	for index, id := range ids {
+		if d.CountInDomainOf(id, ids[index:]) > limit {
 			return true
 		}
 	}
@@ -89,16 +68,16 @@ func (d *Domains) CompareSpread(before ChunkVolumes, replacedID, destinationID p
 	return d.CountSpanned(after.List()) - d.CountSpanned(before.List())
 }
 
-// CanHold reports whether the volumes ids can hold a chunk with layout, with at most limit shards in each domain.
-func (d *Domains) CanHold(ids []protocol.VolumeID, layout protocol.Layout, limit int) bool {
-	countByDomain, shardCount := map[protocol.VolumeID]int{}, 0
+// CountWithinLimit returns how many shards of one chunk the volumes ids can hold, with at most limit in each domain.
+func (d *Domains) CountWithinLimit(ids []protocol.VolumeID, limit int) (shardCount int) {
+	countByDomain := map[protocol.VolumeID]int{}
 	for _, id := range ids {
 		domainID := d.GetDomainID(id)
 		if countByDomain[domainID]++; countByDomain[domainID] <= limit {
 			shardCount++
 		}
 	}
-	return shardCount >= layout.CountShards()
+	return shardCount
 }
 
 // SelectShape returns the stripe with the lowest overhead that the volumes ids can hold within the domain limit and
@@ -112,7 +91,7 @@ func (d *Domains) SelectShape(ids []protocol.VolumeID) (best protocol.Layout, is
 		for dataCount := protocol.MinDataFragmentCount; dataCount <= protocol.MaxDataFragmentCount; dataCount++ {
 			layout := protocol.NewStripeLayout(dataCount, parityCount)
 			if layout.ComputeStorageFactor() < best.ComputeStorageFactor() && layout.CountShards() < len(ids) &&
-				d.CanHold(ids, layout, d.GetDomainLimit(layout)) {
+				d.CountWithinLimit(ids, d.GetDomainLimit(layout)) >= layout.CountShards() {
 				best = layout
 			}
 		}

@@ -45,7 +45,7 @@ func TestRankedStripeSurvivesPromisedDomains(t *testing.T) {
 				continue
 			}
 			selected := table.Select("photos", fmt.Sprint(volumeCount), layout.CountShards(), nil, nil)
-			require.False(t, domains.IsShared(protocol.NewPerShard(layout, selected...)))
+			require.False(t, domains.ExceedsLimit(selected, domains.GetDomainLimit(layout)))
 			counts := make([]int, domainCount)
 			for _, id := range selected {
 				counts[int(id-1)%domainCount]++
@@ -75,4 +75,12 @@ func TestCopyRaisesNoDomainAboveParityCount(t *testing.T) {
 	require.True(t, domains.AllowsCopy(ids, 1, 13))
 	require.Positive(t, domains.CompareSpread(ids, 10, 12))
 	require.Zero(t, domains.CompareSpread(ids, 10, 11))
+}
+
+func TestSeparationLimitIsOneThatTheVolumesAllow(t *testing.T) {
+	layout := protocol.NewStripeLayout(8, 3)
+	for domainCount, expected := range map[int]int{12: 1, 11: 1, 10: 2, 6: 2, 5: 3, 3: 4, 1: 11} {
+		domains, _, _ := newEvenDomains(60, domainCount)
+		require.Equal(t, expected, domains.GetSeparationLimit(layout), "%d domains", domainCount)
+	}
 }

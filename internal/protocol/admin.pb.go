@@ -52,7 +52,8 @@ type ClusterStatus struct {
 	// The buckets whose lifecycle rules are suspended.
 	SuspendedLifecycles []string `protobuf:"bytes,90,rep,name=suspended_lifecycles,json=suspendedLifecycles,proto3" json:"suspended_lifecycles,omitempty"`
 	// The names of the volumes for whose marks the lifecycle rules wait (R20).
-	UncheckedVolumes []string `protobuf:"bytes,95,rep,name=unchecked_volumes,json=uncheckedVolumes,proto3" json:"unchecked_volumes,omitempty"`
+	UncheckedVolumes []string      `protobuf:"bytes,95,rep,name=unchecked_volumes,json=uncheckedVolumes,proto3" json:"unchecked_volumes,omitempty"`
+	Stripes          *StripeStatus `protobuf:"bytes,45,opt,name=stripes,proto3" json:"stripes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -223,6 +224,13 @@ func (x *ClusterStatus) GetSuspendedLifecycles() []string {
 func (x *ClusterStatus) GetUncheckedVolumes() []string {
 	if x != nil {
 		return x.UncheckedVolumes
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetStripes() *StripeStatus {
+	if x != nil {
+		return x.Stripes
 	}
 	return nil
 }
@@ -1723,7 +1731,7 @@ var File_internal_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a internal/protocol/commands.proto\x1a#internal/protocol/coordinator.proto\x1a\"internal/protocol/encryption.proto\x1a#internal/protocol/state_check.proto\x1a\x1dinternal/protocol/types.proto\"\x86\a\n" +
+	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a internal/protocol/commands.proto\x1a#internal/protocol/coordinator.proto\x1a\"internal/protocol/encryption.proto\x1a#internal/protocol/state_check.proto\x1a\x1finternal/protocol/stripes.proto\x1a\x1dinternal/protocol/types.proto\"\xbb\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1750,7 +1758,8 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"encryption\x126\n" +
 	"\bgateways\x18P \x03(\v2\x1a.zalstore.v1.GatewayStatusR\bgateways\x121\n" +
 	"\x14suspended_lifecycles\x18Z \x03(\tR\x13suspendedLifecycles\x12+\n" +
-	"\x11unchecked_volumes\x18_ \x03(\tR\x10uncheckedVolumes\"\x9c\x02\n" +
+	"\x11unchecked_volumes\x18_ \x03(\tR\x10uncheckedVolumes\x123\n" +
+	"\astripes\x18- \x01(\v2\x19.zalstore.v1.StripeStatusR\astripes\"\x9c\x02\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fmetrics_address\x18\x02 \x01(\tR\x0emetricsAddress\x12\x18\n" +
@@ -1922,11 +1931,12 @@ var file_internal_protocol_admin_proto_goTypes = []any{
 	(*Activity)(nil),                   // 18: zalstore.v1.Activity
 	(*OperationActivity)(nil),          // 19: zalstore.v1.OperationActivity
 	(*EncryptionStatus)(nil),           // 20: zalstore.v1.EncryptionStatus
-	(*StateCheck)(nil),                 // 21: zalstore.v1.StateCheck
-	(*Volume)(nil),                     // 22: zalstore.v1.Volume
-	(*Heartbeat)(nil),                  // 23: zalstore.v1.Heartbeat
-	(*SetMaintenance)(nil),             // 24: zalstore.v1.SetMaintenance
-	(*FileSystemUsage)(nil),            // 25: zalstore.v1.FileSystemUsage
+	(*StripeStatus)(nil),               // 21: zalstore.v1.StripeStatus
+	(*StateCheck)(nil),                 // 22: zalstore.v1.StateCheck
+	(*Volume)(nil),                     // 23: zalstore.v1.Volume
+	(*Heartbeat)(nil),                  // 24: zalstore.v1.Heartbeat
+	(*SetMaintenance)(nil),             // 25: zalstore.v1.SetMaintenance
+	(*FileSystemUsage)(nil),            // 26: zalstore.v1.FileSystemUsage
 }
 var file_internal_protocol_admin_proto_depIdxs = []int32{
 	4,  // 0: zalstore.v1.ClusterStatus.coordinators:type_name -> zalstore.v1.CoordinatorStatus
@@ -1935,22 +1945,23 @@ var file_internal_protocol_admin_proto_depIdxs = []int32{
 	3,  // 3: zalstore.v1.ClusterStatus.space:type_name -> zalstore.v1.SpaceStatus
 	20, // 4: zalstore.v1.ClusterStatus.encryption:type_name -> zalstore.v1.EncryptionStatus
 	2,  // 5: zalstore.v1.ClusterStatus.gateways:type_name -> zalstore.v1.GatewayStatus
-	1,  // 6: zalstore.v1.GatewayStatus.report:type_name -> zalstore.v1.GatewayReport
-	21, // 7: zalstore.v1.CoordinatorStatus.state_check:type_name -> zalstore.v1.StateCheck
-	22, // 8: zalstore.v1.VolumeStatus.volume:type_name -> zalstore.v1.Volume
-	23, // 9: zalstore.v1.VolumeStatus.heartbeat:type_name -> zalstore.v1.Heartbeat
-	7,  // 10: zalstore.v1.RepairStatus.chunks:type_name -> zalstore.v1.ChunkCounts
-	7,  // 11: zalstore.v1.MaintenancePreview.chunks:type_name -> zalstore.v1.ChunkCounts
-	24, // 12: zalstore.v1.BeginMaintenanceRequest.maintenance:type_name -> zalstore.v1.SetMaintenance
-	8,  // 13: zalstore.v1.BeginMaintenanceResponse.preview:type_name -> zalstore.v1.MaintenancePreview
-	17, // 14: zalstore.v1.VersionReport.old_callers:type_name -> zalstore.v1.OldCaller
-	19, // 15: zalstore.v1.Activity.operations:type_name -> zalstore.v1.OperationActivity
-	25, // 16: zalstore.v1.Activity.file_system:type_name -> zalstore.v1.FileSystemUsage
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	21, // 6: zalstore.v1.ClusterStatus.stripes:type_name -> zalstore.v1.StripeStatus
+	1,  // 7: zalstore.v1.GatewayStatus.report:type_name -> zalstore.v1.GatewayReport
+	22, // 8: zalstore.v1.CoordinatorStatus.state_check:type_name -> zalstore.v1.StateCheck
+	23, // 9: zalstore.v1.VolumeStatus.volume:type_name -> zalstore.v1.Volume
+	24, // 10: zalstore.v1.VolumeStatus.heartbeat:type_name -> zalstore.v1.Heartbeat
+	7,  // 11: zalstore.v1.RepairStatus.chunks:type_name -> zalstore.v1.ChunkCounts
+	7,  // 12: zalstore.v1.MaintenancePreview.chunks:type_name -> zalstore.v1.ChunkCounts
+	25, // 13: zalstore.v1.BeginMaintenanceRequest.maintenance:type_name -> zalstore.v1.SetMaintenance
+	8,  // 14: zalstore.v1.BeginMaintenanceResponse.preview:type_name -> zalstore.v1.MaintenancePreview
+	17, // 15: zalstore.v1.VersionReport.old_callers:type_name -> zalstore.v1.OldCaller
+	19, // 16: zalstore.v1.Activity.operations:type_name -> zalstore.v1.OperationActivity
+	26, // 17: zalstore.v1.Activity.file_system:type_name -> zalstore.v1.FileSystemUsage
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_admin_proto_init() }
@@ -1962,6 +1973,7 @@ func file_internal_protocol_admin_proto_init() {
 	file_internal_protocol_coordinator_proto_init()
 	file_internal_protocol_encryption_proto_init()
 	file_internal_protocol_state_check_proto_init()
+	file_internal_protocol_stripes_proto_init()
 	file_internal_protocol_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

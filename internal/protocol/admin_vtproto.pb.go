@@ -40,6 +40,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.Space = m.Space.CloneVT()
 	r.PutRefusal = m.PutRefusal
 	r.Encryption = m.Encryption.CloneVT()
+	r.Stripes = m.Stripes.CloneVT()
 	if rhs := m.Coordinators; rhs != nil {
 		tmpContainer := make([]*CoordinatorStatus, len(rhs))
 		for k, v := range rhs {
@@ -590,6 +591,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		return false
 	}
 	if this.PutRefusal != that.PutRefusal {
+		return false
+	}
+	if !this.Stripes.EqualVT(that.Stripes) {
 		return false
 	}
 	if !this.Encryption.EqualVT(that.Encryption) {
@@ -1340,6 +1344,18 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.Stripes != nil {
+		size, err := m.Stripes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xea
 	}
 	if len(m.PutRefusal) > 0 {
 		i -= len(m.PutRefusal)
@@ -2897,6 +2913,10 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Stripes != nil {
+		l = m.Stripes.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Encryption != nil {
 		l = m.Encryption.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3855,6 +3875,42 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.PutRefusal = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 45:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stripes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Stripes == nil {
+				m.Stripes = &StripeStatus{}
+			}
+			if err := m.Stripes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -27,7 +28,9 @@ const (
 	// MaxLifecycleDays fits in a time.Duration.
 	MaxLifecycleDays       = 100_000
 	MaxKeptNoncurrentCount = 100
-	maxRuleIDLength        = 255
+	// DefaultMinTransitionBytes is the size from which a rule without a filter by size converts objects.
+	DefaultMinTransitionBytes = 128 << 10
+	maxRuleIDLength           = 255
 )
 
 // ValidateLifecycleRules returns an INVALID_ARGUMENT error that names the first invalid rule.
@@ -45,10 +48,9 @@ func ValidateLifecycleRules(rules []*LifecycleRule) error {
 			return Errorf(Code_INVALID_ARGUMENT, "two lifecycle rules have the ID %.255q", rule.Id)
 		}
 		isUsed[rule.Id] = true
-		for _, validate := range []func() error{rule.validateID, rule.validateFilter, rule.validateActions} {
-			if err := validate(); err != nil {
-				return Errorf(Code_INVALID_ARGUMENT, "lifecycle rule %.255q: %v", rule.Id, err)
-			}
+		err := cmp.Or(rule.validateID(), rule.validateFilter(), rule.validateActions(), rule.validateTransitions())
+		if err != nil {
+			return Errorf(Code_INVALID_ARGUMENT, "lifecycle rule %.255q: %v", rule.Id, err)
 		}
 	}
 	return nil
@@ -76,11 +78,12 @@ func (r *LifecycleRule) validateFilter() error {
 }
 
 func (r *LifecycleRule) validateActions() error {
-	longestAge := max(r.CurrentAgeSeconds, r.NoncurrentAgeSeconds, r.UploadAgeSeconds)
+	longestAge := max(r.CurrentAgeSeconds, r.NoncurrentAgeSeconds, r.UploadAgeSeconds,
+		r.CurrentTransition.GetAgeSeconds(), r.NoncurrentTransition.GetAgeSeconds())
 	hasAge, hasDate := r.CurrentAgeSeconds != 0, r.CurrentDateUnixMs != 0
 	filtersContent := r.Tags != "" || r.MinSize != 0 || r.SizeLimit != 0
 	switch date := r.CurrentDateUnixMs; {
-	case longestAge == 0 && !hasDate && !r.RemovesDeleteMarkers:
+	case longestAge == 0 && !hasDate && !r.RemovesDeleteMarkers && !r.HasTransition():
 		return errors.New("expected at least one action")
 	case longestAge > MaxLifecycleDays*SecondsPerDay:
 		return fmt.Errorf("an age is %d days, expected at most %d", longestAge/SecondsPerDay, MaxLifecycleDays)
@@ -95,6 +98,44 @@ func (r *LifecycleRule) validateActions() error {
 		return errors.New("a number of noncurrent versions to keep needs an age at which the others expire")
 	case filtersContent && (r.RemovesDeleteMarkers || r.UploadAgeSeconds != 0):
 		return errors.New("delete markers and unfinished uploads cannot be filtered by tags or size")
+	}
+	return nil
+}
+
+// HasTransition reports whether the rule converts some versions to stripes.
+func (r *LifecycleRule) HasTransition() bool {
+	return r.CurrentTransition != nil || r.NoncurrentTransition != nil
+}
+
+// GetMinTransitionBytes returns the size below which the rule converts no object. As in S3, a filter by size replaces
+// the default.
+func (r *LifecycleRule) GetMinTransitionBytes() uint64 {
+	if r.MinSize != 0 || r.SizeLimit != 0 {
+		return MinStripedChunkBytes
+	}
+	return DefaultMinTransitionBytes
+}
+
+func (r *LifecycleRule) validateTransitions() error {
+	current, noncurrent := r.CurrentTransition, r.NoncurrentTransition
+	// Neither of these would ever be converted.
+	expiresFirst := r.CurrentAgeSeconds != 0 && r.CurrentAgeSeconds <= current.GetAgeSeconds() ||
+		r.CurrentDateUnixMs != 0 && r.CurrentDateUnixMs <= current.GetDateUnixMs() ||
+		r.NoncurrentAgeSeconds != 0 && r.NoncurrentAgeSeconds <= noncurrent.GetAgeSeconds() && r.KeptNoncurrentCount == 0
+	switch date := current.GetDateUnixMs(); {
+	case date < 0 || date%MillisPerDay != 0:
+		return errors.New("expected a transition date at midnight UTC after 1970")
+	case date != 0 && current.AgeSeconds != 0:
+		return errors.New("a transition has both an age and a date")
+	case noncurrent.GetDateUnixMs() != 0 || current.GetKeptNoncurrentCount() != 0:
+		return errors.New("only a transition of current versions has a date, and only one of noncurrent versions keeps some")
+	case noncurrent.GetKeptNoncurrentCount() > MaxKeptNoncurrentCount:
+		return fmt.Errorf("the transition keeps %d noncurrent versions, expected at most %d",
+			noncurrent.KeptNoncurrentCount, MaxKeptNoncurrentCount)
+	case expiresFirst:
+		return errors.New("expected the transition to precede the expiry")
+	case r.HasTransition() && r.SizeLimit != 0 && r.SizeLimit <= MinStripedChunkBytes:
+		return fmt.Errorf("the transition selects only sizes below %d bytes, which stay replicated", MinStripedChunkBytes)
 	}
 	return nil
 }

@@ -75,7 +75,7 @@ func (LifecycleAction) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_lifecycle_proto_rawDescGZIP(), []int{0}
 }
 
-// LifecycleRule removes what passes its whole filter. An age of 0 omits its action.
+// LifecycleRule removes or converts what passes its whole filter. An age of 0 omits its action.
 type LifecycleRule struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -96,6 +96,9 @@ type LifecycleRule struct {
 	KeptNoncurrentCount  uint32 `protobuf:"varint,11,opt,name=kept_noncurrent_count,json=keptNoncurrentCount,proto3" json:"kept_noncurrent_count,omitempty"`
 	RemovesDeleteMarkers bool   `protobuf:"varint,12,opt,name=removes_delete_markers,json=removesDeleteMarkers,proto3" json:"removes_delete_markers,omitempty"`
 	UploadAgeSeconds     uint64 `protobuf:"varint,13,opt,name=upload_age_seconds,json=uploadAgeSeconds,proto3" json:"upload_age_seconds,omitempty"`
+	// These convert content to stripes (R29), and need cluster version 3.
+	CurrentTransition    *Transition `protobuf:"bytes,40,opt,name=current_transition,json=currentTransition,proto3" json:"current_transition,omitempty"`
+	NoncurrentTransition *Transition `protobuf:"bytes,41,opt,name=noncurrent_transition,json=noncurrentTransition,proto3" json:"noncurrent_transition,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -221,6 +224,84 @@ func (x *LifecycleRule) GetUploadAgeSeconds() uint64 {
 	return 0
 }
 
+func (x *LifecycleRule) GetCurrentTransition() *Transition {
+	if x != nil {
+		return x.CurrentTransition
+	}
+	return nil
+}
+
+func (x *LifecycleRule) GetNoncurrentTransition() *Transition {
+	if x != nil {
+		return x.NoncurrentTransition
+	}
+	return nil
+}
+
+// Transition says when a version is converted. The zero value means at once.
+type Transition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counted as for an expiry.
+	AgeSeconds uint64 `protobuf:"varint,1,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	// Only for current versions, instead of an age: from this midnight UTC on.
+	DateUnixMs int64 `protobuf:"varint,2,opt,name=date_unix_ms,json=dateUnixMs,proto3" json:"date_unix_ms,omitempty"`
+	// Only for noncurrent versions, as LifecycleRule.kept_noncurrent_count.
+	KeptNoncurrentCount uint32 `protobuf:"varint,3,opt,name=kept_noncurrent_count,json=keptNoncurrentCount,proto3" json:"kept_noncurrent_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Transition) Reset() {
+	*x = Transition{}
+	mi := &file_internal_protocol_lifecycle_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Transition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Transition) ProtoMessage() {}
+
+func (x *Transition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_lifecycle_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Transition.ProtoReflect.Descriptor instead.
+func (*Transition) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_lifecycle_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Transition) GetAgeSeconds() uint64 {
+	if x != nil {
+		return x.AgeSeconds
+	}
+	return 0
+}
+
+func (x *Transition) GetDateUnixMs() int64 {
+	if x != nil {
+		return x.DateUnixMs
+	}
+	return 0
+}
+
+func (x *Transition) GetKeptNoncurrentCount() uint32 {
+	if x != nil {
+		return x.KeptNoncurrentCount
+	}
+	return 0
+}
+
 // Lifecycle holds the rules of a bucket. One without rules is not stored, and has revision 0.
 type Lifecycle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -235,7 +316,7 @@ type Lifecycle struct {
 
 func (x *Lifecycle) Reset() {
 	*x = Lifecycle{}
-	mi := &file_internal_protocol_lifecycle_proto_msgTypes[1]
+	mi := &file_internal_protocol_lifecycle_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +328,7 @@ func (x *Lifecycle) String() string {
 func (*Lifecycle) ProtoMessage() {}
 
 func (x *Lifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_lifecycle_proto_msgTypes[1]
+	mi := &file_internal_protocol_lifecycle_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +341,7 @@ func (x *Lifecycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lifecycle.ProtoReflect.Descriptor instead.
 func (*Lifecycle) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_lifecycle_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_lifecycle_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Lifecycle) GetRevision() uint64 {
@@ -297,7 +378,7 @@ type SetLifecycle struct {
 
 func (x *SetLifecycle) Reset() {
 	*x = SetLifecycle{}
-	mi := &file_internal_protocol_lifecycle_proto_msgTypes[2]
+	mi := &file_internal_protocol_lifecycle_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +390,7 @@ func (x *SetLifecycle) String() string {
 func (*SetLifecycle) ProtoMessage() {}
 
 func (x *SetLifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_lifecycle_proto_msgTypes[2]
+	mi := &file_internal_protocol_lifecycle_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +403,7 @@ func (x *SetLifecycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLifecycle.ProtoReflect.Descriptor instead.
 func (*SetLifecycle) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_lifecycle_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_lifecycle_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SetLifecycle) GetBucket() string {
@@ -355,7 +436,7 @@ type GetLifecycleRequest struct {
 
 func (x *GetLifecycleRequest) Reset() {
 	*x = GetLifecycleRequest{}
-	mi := &file_internal_protocol_lifecycle_proto_msgTypes[3]
+	mi := &file_internal_protocol_lifecycle_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +448,7 @@ func (x *GetLifecycleRequest) String() string {
 func (*GetLifecycleRequest) ProtoMessage() {}
 
 func (x *GetLifecycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_lifecycle_proto_msgTypes[3]
+	mi := &file_internal_protocol_lifecycle_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +461,7 @@ func (x *GetLifecycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLifecycleRequest.ProtoReflect.Descriptor instead.
 func (*GetLifecycleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_lifecycle_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_lifecycle_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetLifecycleRequest) GetBucket() string {
@@ -399,7 +480,7 @@ type SuspendLifecycles struct {
 
 func (x *SuspendLifecycles) Reset() {
 	*x = SuspendLifecycles{}
-	mi := &file_internal_protocol_lifecycle_proto_msgTypes[4]
+	mi := &file_internal_protocol_lifecycle_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +492,7 @@ func (x *SuspendLifecycles) String() string {
 func (*SuspendLifecycles) ProtoMessage() {}
 
 func (x *SuspendLifecycles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_lifecycle_proto_msgTypes[4]
+	mi := &file_internal_protocol_lifecycle_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +505,7 @@ func (x *SuspendLifecycles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendLifecycles.ProtoReflect.Descriptor instead.
 func (*SuspendLifecycles) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_lifecycle_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_lifecycle_proto_rawDescGZIP(), []int{5}
 }
 
 // ExpireByRule is what a scan has found. It is refused unless the rule still demands it when the command applies.
@@ -453,7 +534,7 @@ type ExpireByRule struct {
 
 func (x *ExpireByRule) Reset() {
 	*x = ExpireByRule{}
-	mi := &file_internal_protocol_lifecycle_proto_msgTypes[5]
+	mi := &file_internal_protocol_lifecycle_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +546,7 @@ func (x *ExpireByRule) String() string {
 func (*ExpireByRule) ProtoMessage() {}
 
 func (x *ExpireByRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_lifecycle_proto_msgTypes[5]
+	mi := &file_internal_protocol_lifecycle_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +559,7 @@ func (x *ExpireByRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireByRule.ProtoReflect.Descriptor instead.
 func (*ExpireByRule) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_lifecycle_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_lifecycle_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExpireByRule) GetBucket() string {
@@ -565,7 +646,7 @@ type LifecycleProgress struct {
 
 func (x *LifecycleProgress) Reset() {
 	*x = LifecycleProgress{}
-	mi := &file_internal_protocol_lifecycle_proto_msgTypes[6]
+	mi := &file_internal_protocol_lifecycle_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +658,7 @@ func (x *LifecycleProgress) String() string {
 func (*LifecycleProgress) ProtoMessage() {}
 
 func (x *LifecycleProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_lifecycle_proto_msgTypes[6]
+	mi := &file_internal_protocol_lifecycle_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +671,7 @@ func (x *LifecycleProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleProgress.ProtoReflect.Descriptor instead.
 func (*LifecycleProgress) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_lifecycle_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_lifecycle_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LifecycleProgress) GetRevision() uint64 {
@@ -628,7 +709,7 @@ type SetLifecycleProgress struct {
 
 func (x *SetLifecycleProgress) Reset() {
 	*x = SetLifecycleProgress{}
-	mi := &file_internal_protocol_lifecycle_proto_msgTypes[7]
+	mi := &file_internal_protocol_lifecycle_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +721,7 @@ func (x *SetLifecycleProgress) String() string {
 func (*SetLifecycleProgress) ProtoMessage() {}
 
 func (x *SetLifecycleProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_lifecycle_proto_msgTypes[7]
+	mi := &file_internal_protocol_lifecycle_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +734,7 @@ func (x *SetLifecycleProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLifecycleProgress.ProtoReflect.Descriptor instead.
 func (*SetLifecycleProgress) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_lifecycle_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_lifecycle_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetLifecycleProgress) GetBucket() string {
@@ -688,7 +769,7 @@ var File_internal_protocol_lifecycle_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_lifecycle_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/lifecycle.proto\x12\vzalstore.v1\"\x81\x04\n" +
+	"!internal/protocol/lifecycle.proto\x12\vzalstore.v1\"\x97\x05\n" +
 	"\rLifecycleRule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
 	"\vis_disabled\x18\x02 \x01(\bR\n" +
@@ -705,7 +786,16 @@ const file_internal_protocol_lifecycle_proto_rawDesc = "" +
 	" \x01(\x04R\x14noncurrentAgeSeconds\x122\n" +
 	"\x15kept_noncurrent_count\x18\v \x01(\rR\x13keptNoncurrentCount\x124\n" +
 	"\x16removes_delete_markers\x18\f \x01(\bR\x14removesDeleteMarkers\x12,\n" +
-	"\x12upload_age_seconds\x18\r \x01(\x04R\x10uploadAgeSeconds\"|\n" +
+	"\x12upload_age_seconds\x18\r \x01(\x04R\x10uploadAgeSeconds\x12F\n" +
+	"\x12current_transition\x18( \x01(\v2\x17.zalstore.v1.TransitionR\x11currentTransition\x12L\n" +
+	"\x15noncurrent_transition\x18) \x01(\v2\x17.zalstore.v1.TransitionR\x14noncurrentTransition\"\x83\x01\n" +
+	"\n" +
+	"Transition\x12\x1f\n" +
+	"\vage_seconds\x18\x01 \x01(\x04R\n" +
+	"ageSeconds\x12 \n" +
+	"\fdate_unix_ms\x18\x02 \x01(\x03R\n" +
+	"dateUnixMs\x122\n" +
+	"\x15kept_noncurrent_count\x18\x03 \x01(\rR\x13keptNoncurrentCount\"|\n" +
 	"\tLifecycle\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x120\n" +
 	"\x05rules\x18\x02 \x03(\v2\x1a.zalstore.v1.LifecycleRuleR\x05rules\x12!\n" +
@@ -759,28 +849,31 @@ func file_internal_protocol_lifecycle_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_lifecycle_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_lifecycle_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_protocol_lifecycle_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_protocol_lifecycle_proto_goTypes = []any{
 	(LifecycleAction)(0),         // 0: zalstore.v1.LifecycleAction
 	(*LifecycleRule)(nil),        // 1: zalstore.v1.LifecycleRule
-	(*Lifecycle)(nil),            // 2: zalstore.v1.Lifecycle
-	(*SetLifecycle)(nil),         // 3: zalstore.v1.SetLifecycle
-	(*GetLifecycleRequest)(nil),  // 4: zalstore.v1.GetLifecycleRequest
-	(*SuspendLifecycles)(nil),    // 5: zalstore.v1.SuspendLifecycles
-	(*ExpireByRule)(nil),         // 6: zalstore.v1.ExpireByRule
-	(*LifecycleProgress)(nil),    // 7: zalstore.v1.LifecycleProgress
-	(*SetLifecycleProgress)(nil), // 8: zalstore.v1.SetLifecycleProgress
+	(*Transition)(nil),           // 2: zalstore.v1.Transition
+	(*Lifecycle)(nil),            // 3: zalstore.v1.Lifecycle
+	(*SetLifecycle)(nil),         // 4: zalstore.v1.SetLifecycle
+	(*GetLifecycleRequest)(nil),  // 5: zalstore.v1.GetLifecycleRequest
+	(*SuspendLifecycles)(nil),    // 6: zalstore.v1.SuspendLifecycles
+	(*ExpireByRule)(nil),         // 7: zalstore.v1.ExpireByRule
+	(*LifecycleProgress)(nil),    // 8: zalstore.v1.LifecycleProgress
+	(*SetLifecycleProgress)(nil), // 9: zalstore.v1.SetLifecycleProgress
 }
 var file_internal_protocol_lifecycle_proto_depIdxs = []int32{
-	1, // 0: zalstore.v1.Lifecycle.rules:type_name -> zalstore.v1.LifecycleRule
-	2, // 1: zalstore.v1.SetLifecycle.lifecycle:type_name -> zalstore.v1.Lifecycle
-	0, // 2: zalstore.v1.ExpireByRule.action:type_name -> zalstore.v1.LifecycleAction
-	7, // 3: zalstore.v1.SetLifecycleProgress.progress:type_name -> zalstore.v1.LifecycleProgress
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: zalstore.v1.LifecycleRule.current_transition:type_name -> zalstore.v1.Transition
+	2, // 1: zalstore.v1.LifecycleRule.noncurrent_transition:type_name -> zalstore.v1.Transition
+	1, // 2: zalstore.v1.Lifecycle.rules:type_name -> zalstore.v1.LifecycleRule
+	3, // 3: zalstore.v1.SetLifecycle.lifecycle:type_name -> zalstore.v1.Lifecycle
+	0, // 4: zalstore.v1.ExpireByRule.action:type_name -> zalstore.v1.LifecycleAction
+	8, // 5: zalstore.v1.SetLifecycleProgress.progress:type_name -> zalstore.v1.LifecycleProgress
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_lifecycle_proto_init() }
@@ -794,7 +887,7 @@ func file_internal_protocol_lifecycle_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_lifecycle_proto_rawDesc), len(file_internal_protocol_lifecycle_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,6 +38,8 @@ func (m *LifecycleRule) CloneVT() *LifecycleRule {
 	r.KeptNoncurrentCount = m.KeptNoncurrentCount
 	r.RemovesDeleteMarkers = m.RemovesDeleteMarkers
 	r.UploadAgeSeconds = m.UploadAgeSeconds
+	r.CurrentTransition = m.CurrentTransition.CloneVT()
+	r.NoncurrentTransition = m.NoncurrentTransition.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -46,6 +48,25 @@ func (m *LifecycleRule) CloneVT() *LifecycleRule {
 }
 
 func (m *LifecycleRule) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Transition) CloneVT() *Transition {
+	if m == nil {
+		return (*Transition)(nil)
+	}
+	r := new(Transition)
+	r.AgeSeconds = m.AgeSeconds
+	r.DateUnixMs = m.DateUnixMs
+	r.KeptNoncurrentCount = m.KeptNoncurrentCount
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Transition) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -248,11 +269,42 @@ func (this *LifecycleRule) EqualVT(that *LifecycleRule) bool {
 	if this.UploadAgeSeconds != that.UploadAgeSeconds {
 		return false
 	}
+	if !this.CurrentTransition.EqualVT(that.CurrentTransition) {
+		return false
+	}
+	if !this.NoncurrentTransition.EqualVT(that.NoncurrentTransition) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *LifecycleRule) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*LifecycleRule)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Transition) EqualVT(that *Transition) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.AgeSeconds != that.AgeSeconds {
+		return false
+	}
+	if this.DateUnixMs != that.DateUnixMs {
+		return false
+	}
+	if this.KeptNoncurrentCount != that.KeptNoncurrentCount {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Transition) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Transition)
 	if !ok {
 		return false
 	}
@@ -492,6 +544,30 @@ func (m *LifecycleRule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NoncurrentTransition != nil {
+		size, err := m.NoncurrentTransition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.CurrentTransition != nil {
+		size, err := m.CurrentTransition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.UploadAgeSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UploadAgeSeconds))
 		i--
@@ -577,6 +653,54 @@ func (m *LifecycleRule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Id)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Transition) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Transition) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Transition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeptNoncurrentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptNoncurrentCount))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.DateUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DateUnixMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.AgeSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeSeconds))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1032,6 +1156,33 @@ func (m *LifecycleRule) SizeVT() (n int) {
 	}
 	if m.UploadAgeSeconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UploadAgeSeconds))
+	}
+	if m.CurrentTransition != nil {
+		l = m.CurrentTransition.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NoncurrentTransition != nil {
+		l = m.NoncurrentTransition.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Transition) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AgeSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeSeconds))
+	}
+	if m.DateUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DateUnixMs))
+	}
+	if m.KeptNoncurrentCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptNoncurrentCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1509,6 +1660,186 @@ func (m *LifecycleRule) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UploadAgeSeconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentTransition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CurrentTransition == nil {
+				m.CurrentTransition = &Transition{}
+			}
+			if err := m.CurrentTransition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoncurrentTransition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NoncurrentTransition == nil {
+				m.NoncurrentTransition = &Transition{}
+			}
+			if err := m.NoncurrentTransition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Transition) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Transition: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Transition: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeSeconds", wireType)
+			}
+			m.AgeSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgeSeconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DateUnixMs", wireType)
+			}
+			m.DateUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DateUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptNoncurrentCount", wireType)
+			}
+			m.KeptNoncurrentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptNoncurrentCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

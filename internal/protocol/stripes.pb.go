@@ -238,6 +238,121 @@ func (x *FinishTransition) GetUploadId() uint64 {
 	return 0
 }
 
+// StripeStatus describes the stripes of a cell, and the leader's conversions.
+type StripeStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Counts *StripeCounts          `protobuf:"bytes,1,opt,name=counts,proto3" json:"counts,omitempty"`
+	// The shape of new stripes, such as "8+3", or empty if the volumes allow none.
+	Shape string `protobuf:"bytes,2,opt,name=shape,proto3" json:"shape,omitempty"`
+	// The size of the objects that the running scans have found due, and that have yet to be converted.
+	BacklogBytes uint64 `protobuf:"varint,3,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	// Why those are not being converted now, or empty.
+	PauseReason string `protobuf:"bytes,4,opt,name=pause_reason,json=pauseReason,proto3" json:"pause_reason,omitempty"`
+	// A new backup would end the pause, or let former replicas go.
+	AwaitsBackup bool `protobuf:"varint,5,opt,name=awaits_backup,json=awaitsBackup,proto3" json:"awaits_backup,omitempty"`
+	// These count the chunks of the leader's term. A failed one is left to the next scan.
+	ConvertedCount uint64 `protobuf:"varint,6,opt,name=converted_count,json=convertedCount,proto3" json:"converted_count,omitempty"`
+	ConvertedBytes uint64 `protobuf:"varint,7,opt,name=converted_bytes,json=convertedBytes,proto3" json:"converted_bytes,omitempty"`
+	FailedCount    uint64 `protobuf:"varint,8,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	// The error of the last of those, if no later scan of its rule has ended without one.
+	LastFailure   string `protobuf:"bytes,9,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StripeStatus) Reset() {
+	*x = StripeStatus{}
+	mi := &file_internal_protocol_stripes_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StripeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StripeStatus) ProtoMessage() {}
+
+func (x *StripeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_stripes_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StripeStatus.ProtoReflect.Descriptor instead.
+func (*StripeStatus) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_stripes_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StripeStatus) GetCounts() *StripeCounts {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *StripeStatus) GetShape() string {
+	if x != nil {
+		return x.Shape
+	}
+	return ""
+}
+
+func (x *StripeStatus) GetBacklogBytes() uint64 {
+	if x != nil {
+		return x.BacklogBytes
+	}
+	return 0
+}
+
+func (x *StripeStatus) GetPauseReason() string {
+	if x != nil {
+		return x.PauseReason
+	}
+	return ""
+}
+
+func (x *StripeStatus) GetAwaitsBackup() bool {
+	if x != nil {
+		return x.AwaitsBackup
+	}
+	return false
+}
+
+func (x *StripeStatus) GetConvertedCount() uint64 {
+	if x != nil {
+		return x.ConvertedCount
+	}
+	return 0
+}
+
+func (x *StripeStatus) GetConvertedBytes() uint64 {
+	if x != nil {
+		return x.ConvertedBytes
+	}
+	return 0
+}
+
+func (x *StripeStatus) GetFailedCount() uint64 {
+	if x != nil {
+		return x.FailedCount
+	}
+	return 0
+}
+
+func (x *StripeStatus) GetLastFailure() string {
+	if x != nil {
+		return x.LastFailure
+	}
+	return ""
+}
+
 var File_internal_protocol_stripes_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_stripes_proto_rawDesc = "" +
@@ -256,7 +371,17 @@ const file_internal_protocol_stripes_proto_rawDesc = "" +
 	"\x06owners\x18\x01 \x03(\v2\x12.zalstore.v1.OwnerR\x06owners\"Y\n" +
 	"\x10FinishTransition\x12(\n" +
 	"\x05owner\x18\x01 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\x12\x1b\n" +
-	"\tupload_id\x18\x02 \x01(\x04R\buploadIdB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	"\tupload_id\x18\x02 \x01(\x04R\buploadId\"\xdc\x02\n" +
+	"\fStripeStatus\x121\n" +
+	"\x06counts\x18\x01 \x01(\v2\x19.zalstore.v1.StripeCountsR\x06counts\x12\x14\n" +
+	"\x05shape\x18\x02 \x01(\tR\x05shape\x12#\n" +
+	"\rbacklog_bytes\x18\x03 \x01(\x04R\fbacklogBytes\x12!\n" +
+	"\fpause_reason\x18\x04 \x01(\tR\vpauseReason\x12#\n" +
+	"\rawaits_backup\x18\x05 \x01(\bR\fawaitsBackup\x12'\n" +
+	"\x0fconverted_count\x18\x06 \x01(\x04R\x0econvertedCount\x12'\n" +
+	"\x0fconverted_bytes\x18\a \x01(\x04R\x0econvertedBytes\x12!\n" +
+	"\ffailed_count\x18\b \x01(\x04R\vfailedCount\x12!\n" +
+	"\flast_failure\x18\t \x01(\tR\vlastFailureB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_stripes_proto_rawDescOnce sync.Once
@@ -270,22 +395,25 @@ func file_internal_protocol_stripes_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_stripes_proto_rawDescData
 }
 
-var file_internal_protocol_stripes_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_protocol_stripes_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_protocol_stripes_proto_goTypes = []any{
 	(*Conversion)(nil),         // 0: zalstore.v1.Conversion
 	(*StripeVerification)(nil), // 1: zalstore.v1.StripeVerification
 	(*DropFormerReplicas)(nil), // 2: zalstore.v1.DropFormerReplicas
 	(*FinishTransition)(nil),   // 3: zalstore.v1.FinishTransition
-	(*Owner)(nil),              // 4: zalstore.v1.Owner
+	(*StripeStatus)(nil),       // 4: zalstore.v1.StripeStatus
+	(*Owner)(nil),              // 5: zalstore.v1.Owner
+	(*StripeCounts)(nil),       // 6: zalstore.v1.StripeCounts
 }
 var file_internal_protocol_stripes_proto_depIdxs = []int32{
-	4, // 0: zalstore.v1.DropFormerReplicas.owners:type_name -> zalstore.v1.Owner
-	4, // 1: zalstore.v1.FinishTransition.owner:type_name -> zalstore.v1.Owner
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: zalstore.v1.DropFormerReplicas.owners:type_name -> zalstore.v1.Owner
+	5, // 1: zalstore.v1.FinishTransition.owner:type_name -> zalstore.v1.Owner
+	6, // 2: zalstore.v1.StripeStatus.counts:type_name -> zalstore.v1.StripeCounts
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_stripes_proto_init() }
@@ -300,7 +428,7 @@ func file_internal_protocol_stripes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_stripes_proto_rawDesc), len(file_internal_protocol_stripes_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -726,10 +726,8 @@ type StripeCounts struct {
 	// The stripes whose rows still name former replicas, and the size of their chunks.
 	FormerChunkCount uint64 `protobuf:"varint,2,opt,name=former_chunk_count,json=formerChunkCount,proto3" json:"former_chunk_count,omitempty"`
 	FormerChunkBytes uint64 `protobuf:"varint,3,opt,name=former_chunk_bytes,json=formerChunkBytes,proto3" json:"former_chunk_bytes,omitempty"`
-	// The placement.DomainTier under which SharedChunks has counted the stripes.
-	DomainTier    uint32 `protobuf:"varint,4,opt,name=domain_tier,json=domainTier,proto3" json:"domain_tier,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StripeCounts) Reset() {
@@ -783,13 +781,6 @@ func (x *StripeCounts) GetFormerChunkBytes() uint64 {
 	return 0
 }
 
-func (x *StripeCounts) GetDomainTier() uint32 {
-	if x != nil {
-		return x.DomainTier
-	}
-	return 0
-}
-
 // ShapeCount counts the stripes of one shape.
 type ShapeCount struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -797,9 +788,11 @@ type ShapeCount struct {
 	ParityCount uint32                 `protobuf:"varint,2,opt,name=parity_count,json=parityCount,proto3" json:"parity_count,omitempty"`
 	ChunkCount  uint64                 `protobuf:"varint,3,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
 	// The size of the chunks, without parity.
-	ChunkBytes    uint64 `protobuf:"varint,4,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChunkBytes uint64 `protobuf:"varint,4,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
+	// The fragments per failure domain above which SharedChunks counts a stripe.
+	SeparationLimit uint32 `protobuf:"varint,5,opt,name=separation_limit,json=separationLimit,proto3" json:"separation_limit,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShapeCount) Reset() {
@@ -856,6 +849,13 @@ func (x *ShapeCount) GetChunkCount() uint64 {
 func (x *ShapeCount) GetChunkBytes() uint64 {
 	if x != nil {
 		return x.ChunkBytes
+	}
+	return 0
+}
+
+func (x *ShapeCount) GetSeparationLimit() uint32 {
+	if x != nil {
+		return x.SeparationLimit
 	}
 	return 0
 }
@@ -2428,7 +2428,7 @@ func (x *DirectoryLocation) GetPathInFileSystem() string {
 	return ""
 }
 
-// SharedChunks counts the chunks that have two replicas in one failure domain (R21).
+// SharedChunks counts the chunks that have two replicas in one failure domain (R21), or too many fragments (R29).
 type SharedChunks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Never too low while is_counted. It is exact unless such chunks changed during the last recount.
@@ -2670,13 +2670,11 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"data_count\x18\x01 \x01(\rR\tdataCount\x12!\n" +
 	"\fparity_count\x18\x02 \x01(\rR\vparityCount\x12-\n" +
 	"\x12fragment_checksums\x18\x03 \x03(\aR\x11fragmentChecksums\x120\n" +
-	"\x14write_transaction_id\x18\x04 \x01(\x06R\x12writeTransactionId\"\xbc\x01\n" +
+	"\x14write_transaction_id\x18\x04 \x01(\x06R\x12writeTransactionId\"\x9b\x01\n" +
 	"\fStripeCounts\x12/\n" +
 	"\x06shapes\x18\x01 \x03(\v2\x17.zalstore.v1.ShapeCountR\x06shapes\x12,\n" +
 	"\x12former_chunk_count\x18\x02 \x01(\x04R\x10formerChunkCount\x12,\n" +
-	"\x12former_chunk_bytes\x18\x03 \x01(\x04R\x10formerChunkBytes\x12\x1f\n" +
-	"\vdomain_tier\x18\x04 \x01(\rR\n" +
-	"domainTier\"\x90\x01\n" +
+	"\x12former_chunk_bytes\x18\x03 \x01(\x04R\x10formerChunkBytes\"\xbb\x01\n" +
 	"\n" +
 	"ShapeCount\x12\x1d\n" +
 	"\n" +
@@ -2685,7 +2683,8 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\vchunk_count\x18\x03 \x01(\x04R\n" +
 	"chunkCount\x12\x1f\n" +
 	"\vchunk_bytes\x18\x04 \x01(\x04R\n" +
-	"chunkBytes\"M\n" +
+	"chunkBytes\x12)\n" +
+	"\x10separation_limit\x18\x05 \x01(\rR\x0fseparationLimit\"M\n" +
 	"\aReplica\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\x06R\rtransactionId\"\x98\x01\n" +

@@ -123,7 +123,6 @@ func (m *StripeCounts) CloneVT() *StripeCounts {
 	r := new(StripeCounts)
 	r.FormerChunkCount = m.FormerChunkCount
 	r.FormerChunkBytes = m.FormerChunkBytes
-	r.DomainTier = m.DomainTier
 	if rhs := m.Shapes; rhs != nil {
 		tmpContainer := make([]*ShapeCount, len(rhs))
 		for k, v := range rhs {
@@ -151,6 +150,7 @@ func (m *ShapeCount) CloneVT() *ShapeCount {
 	r.ParityCount = m.ParityCount
 	r.ChunkCount = m.ChunkCount
 	r.ChunkBytes = m.ChunkBytes
+	r.SeparationLimit = m.SeparationLimit
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -836,9 +836,6 @@ func (this *StripeCounts) EqualVT(that *StripeCounts) bool {
 	if this.FormerChunkBytes != that.FormerChunkBytes {
 		return false
 	}
-	if this.DomainTier != that.DomainTier {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -865,6 +862,9 @@ func (this *ShapeCount) EqualVT(that *ShapeCount) bool {
 		return false
 	}
 	if this.ChunkBytes != that.ChunkBytes {
+		return false
+	}
+	if this.SeparationLimit != that.SeparationLimit {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1930,11 +1930,6 @@ func (m *StripeCounts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.DomainTier != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DomainTier))
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.FormerChunkBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerChunkBytes))
 		i--
@@ -1989,6 +1984,11 @@ func (m *ShapeCount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SeparationLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeparationLimit))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.ChunkBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChunkBytes))
@@ -3775,9 +3775,6 @@ func (m *StripeCounts) SizeVT() (n int) {
 	if m.FormerChunkBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormerChunkBytes))
 	}
-	if m.DomainTier != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DomainTier))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3799,6 +3796,9 @@ func (m *ShapeCount) SizeVT() (n int) {
 	}
 	if m.ChunkBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChunkBytes))
+	}
+	if m.SeparationLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SeparationLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5211,25 +5211,6 @@ func (m *StripeCounts) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DomainTier", wireType)
-			}
-			m.DomainTier = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DomainTier |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5353,6 +5334,25 @@ func (m *ShapeCount) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChunkBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeparationLimit", wireType)
+			}
+			m.SeparationLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeparationLimit |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

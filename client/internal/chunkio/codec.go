@@ -11,7 +11,8 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// codec is the part of writing and reading a chunk that depends on its protocol.Layout.
+// codec is the part of writing and reading a chunk that depends on its protocol.Layout. Clients write no stripe, and
+// read one with Reader.readStripe.
 type codec interface {
 	// getShard returns what the volume at shardIndex stages. The result shares the caller's reference to the payload.
 	getShard(chunk sealedChunk, shardIndex int) shard

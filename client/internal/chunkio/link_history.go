@@ -40,3 +40,9 @@ func (h *linkHistory) getSlowTransferTime(startTime time.Time) time.Duration {
 func (h *linkHistory) isSlow() bool {
 	return h.slowTransferTime.Load() != 0
 }
+
+// postponesHedge reports whether a hedge would only share a slow link. A cancelled reply is still sent.
+func (h *linkHistory) postponesHedge(progress *readProgress, startTime time.Time, elapsed time.Duration) bool {
+	progress.takeSample(elapsed, h.fastReadCount.Load())
+	return !progress.isStalled(elapsed) && elapsed < slowLinkHedgeFactor*h.getSlowTransferTime(startTime)
+}

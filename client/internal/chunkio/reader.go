@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/zalvora/zalstore/internal/base/async"
@@ -55,6 +56,7 @@ type Reader struct {
 	queueProgressTime atomic.Pointer[time.Time]
 	// A large read consults only largeReads, because a small one is fast even on a slow link.
 	allReads, largeReads linkHistory
+	stripes              stripeReads
 }
 
 // NewReader returns a reader that logs damaged replicas to logger.
@@ -63,6 +65,7 @@ func NewReader(rpcClient *rpc.Client, router *routing.Router, logger *slog.Logge
 		volumes:       volumeSet{rpcClient: rpcClient, router: router, suspicionDuration: readSuspicionDuration},
 		logger:        logger,
 		reportLimiter: rate.NewLimiter(maxReportsPerSecond, maxReportsPerSecond),
+		stripes:       stripeReads{memory: semaphore.NewWeighted(maxDecodingBytes)},
 	}
 }
 
@@ -74,7 +77,7 @@ func (r *Reader) PreferFailureDomain(name string) {
 
 // CountHedges returns the number of reads that were started because another replica was slow.
 func (r *Reader) CountHedges() uint64 {
-	return r.hedger.CountHedges()
+	return r.hedger.CountHedges() + r.stripes.hedger.CountHedges()
 }
 
 // BlockRange selects whole blocks of a chunk of the object (Bucket, Key).
@@ -92,6 +95,9 @@ type BlockRange struct {
 // Read returns the verified bytes of blocks (R10), which the caller releases. It fails when too many shards have, or
 // after silenceTimeout if their volumes do not even answer probes.
 func (r *Reader) Read(ctx context.Context, blocks BlockRange, silenceTimeout time.Duration) (*buffer.Buffer, error) {
+	if blocks.Chunk.Stripe != nil {
+		return r.readStripe(ctx, blocks, silenceTimeout)
+	}
 	return getCodec(blocks.Chunk.GetLayout()).readBlocks(ctx, r, blocks, silenceTimeout)
 }
 
@@ -124,7 +130,7 @@ func (r *Reader) readReplicas(
 			err := verifyReply(blocks, reply)
 			if hasMismatch = omitsMAC && errors.Is(err, chunkcipher.ErrNotAuthentic); hasMismatch {
 				return nil // This ends the call.
-			} else if isDamage(err) {
+			} else if protocol.IsDamage(err) {
 				damagedCount++
 				r.reportDamage(blocks, replicas[reply.TargetIndex], err)
 			} else if err != nil {
@@ -132,36 +138,43 @@ func (r *Reader) readReplicas(
 			}
 			return err
 		},
-		IsPermanent: isDamage,
-		ExtendsTimeout: func(elapsed time.Duration) bool {
-			return r.isQueueAdvancing(elapsed) ||
-				!progress.isStalled(elapsed) && history.isSlow() && elapsed < maxQueuedReadTime
-		},
-		PausedTime: &pausedTime,
-		// A hedge would share the slow link, and a cancelled reply is still sent.
-		PostponesHedge: func(elapsed time.Duration) bool {
-			progress.takeSample(elapsed, history.fastReadCount.Load())
-			return !progress.isStalled(elapsed) && elapsed < slowLinkHedgeFactor*history.getSlowTransferTime(startTime)
-		},
+		IsPermanent:    protocol.IsDamage,
+		ExtendsTimeout: func(elapsed time.Duration) bool { return r.extendsTimeout(history, &progress, elapsed) },
+		PausedTime:     &pausedTime,
+		PostponesHedge: func(elapsed time.Duration) bool { return history.postponesHedge(&progress, startTime, elapsed) },
 	}
 	reply, err := call.Run(ctx, &r.hedger)
-	if err == nil && time.Since(startTime) >= queuedReadTime {
-		r.queueProgressTime.Store(new(time.Now()))
-	}
-	duration := time.Since(startTime)
-	if r.allReads.recordRead(&progress, duration, pausedTime, err == nil); isLarge {
-		r.largeReads.recordRead(&progress, duration, pausedTime, err == nil)
-	}
+	r.recordRead(&progress, startTime, pausedTime, err == nil)
 	switch {
 	case hasMismatch:
 		reply.Payload.Release()
 		return nil, errMismatchWithoutMAC
 	case damagedCount == len(replicas):
 		return nil, fmt.Errorf("%w: %w", ErrAllReplicasDamaged, err)
-	case err != nil && ctx.Err() == nil && (progress.isSlowTransfer() || pausedTime >= async.MinPauseDuration):
-		return nil, fmt.Errorf("%w: %w", ErrInterrupted, err)
 	}
-	return reply.Payload, err
+	return reply.Payload, classifyInterruption(ctx, err, &progress, pausedTime)
+}
+
+func (r *Reader) recordRead(progress *readProgress, startTime time.Time, pausedTime time.Duration, hasSucceeded bool) {
+	duration := time.Since(startTime)
+	if hasSucceeded && duration >= queuedReadTime {
+		r.queueProgressTime.Store(new(time.Now()))
+	}
+	if r.allReads.recordRead(progress, duration, pausedTime, hasSucceeded); progress.isLarge {
+		r.largeReads.recordRead(progress, duration, pausedTime, hasSucceeded)
+	}
+}
+
+// classifyInterruption wraps ErrInterrupted around the error of a read, if that applies.
+func classifyInterruption(ctx context.Context, err error, progress *readProgress, pausedTime time.Duration) error {
+	if err != nil && ctx.Err() == nil && (progress.isSlowTransfer() || pausedTime >= async.MinPauseDuration) {
+		return fmt.Errorf("%w: %w", ErrInterrupted, err)
+	}
+	return err
+}
+
+func (r *Reader) extendsTimeout(history *linkHistory, progress *readProgress, elapsed time.Duration) bool {
+	return r.isQueueAdvancing(elapsed) || !progress.isStalled(elapsed) && history.isSlow() && elapsed < maxQueuedReadTime
 }
 
 func (r *Reader) isQueueAdvancing(elapsed time.Duration) bool {
@@ -199,11 +212,6 @@ func (r *Reader) startRead(
 		FirstBlock: uint32(blocks.Start / protocol.BlockBytes), BlockCount: uint32(protocol.CountBlocks(size)),
 		IsCiphertext: isEncrypted, VerifiesTags: omitsMAC,
 	}, nil, callback)
-}
-
-func isDamage(err error) bool {
-	code := protocol.GetCode(err)
-	return code == protocol.Code_REPLICA_NOT_FOUND || code == protocol.Code_REPLICA_CORRUPT
 }
 
 func verifyReply(blocks BlockRange, reply retry.Reply[*protocol.ReadResponse]) error {

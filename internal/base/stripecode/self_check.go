@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"sync"
 )
 
 // goldenChunkBytes leaves padding in every shape, and is long enough for the library's vector instructions.
@@ -31,7 +32,14 @@ func newGoldenChunk() []byte {
 
 // CheckGoldenVectors returns an error unless the library, with the instructions that it selects on this processor,
 // computes the stored format. A node that fails it would write fragments that no other can decode.
+// It runs once per process.
 func CheckGoldenVectors() error {
+	return checkOnce()
+}
+
+var checkOnce = sync.OnceValue(checkAllGoldenVectors)
+
+func checkAllGoldenVectors() error {
 	chunk := newGoldenChunk()
 	for dataCount, checksums := range goldenParityChecksums {
 		if err := checkGoldenVector(chunk, dataCount, checksums[:]); err != nil {

@@ -130,6 +130,6 @@ func TestWrongSizesAreErrors(t *testing.T) {
 
 func BenchmarkCheckGoldenVectors(b *testing.B) {
 	for b.Loop() {
-		require.NoError(b, CheckGoldenVectors())
+		require.NoError(b, checkAllGoldenVectors())
 	}
 }

@@ -53,12 +53,16 @@ func (s *Service) PreviewMaintenance(
 }
 
 // waitForWritesOn waits for the decisions of the transactions that are now in doubt and write only to volumes that
-// isStopped accepts, because a scan would miss their replicas. It returns the number of puts that outlast its timeout.
+// isStopped accepts, or convert onto one of those, because a scan would miss their replicas. It returns the number of
+// puts that outlast its timeout.
 func (s *Service) waitForWritesOn(ctx context.Context, isStopped func(protocol.VolumeID) bool) (putCount uint64) {
 	const timeout, pollInterval = 2 * time.Second, 50 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	writes := slices.DeleteFunc(slices.Clone(s.Store.ListInDoubt()), func(write *protocol.Prepare) bool {
+		if write.GetKind() == protocol.KindConversion {
+			return !slices.ContainsFunc(write.VolumeIds, isStopped)
+		}
 		return slices.ContainsFunc(write.VolumeIds, func(id protocol.VolumeID) bool { return !isStopped(id) })
 	})
 	for len(writes) > 0 && async.Sleep(ctx, pollInterval) {

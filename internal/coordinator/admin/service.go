@@ -45,9 +45,10 @@ type Service struct {
 	CheckCoordinatorSpace func() error
 	// WaitForLease is lease.Lease.WaitForOperator, for a method that needs the lease only in some cases.
 	// ChangeSetting logs a command, and returns once every cell has its result (R32).
-	ChangeSetting func(context.Context, *protocol.Command) error
-	WaitForLease  func(context.Context) error
-	DeletionGrace time.Duration
+	ChangeSetting   func(context.Context, *protocol.Command) error
+	WaitForLease    func(context.Context) error
+	GetStripeStatus func() *protocol.StripeStatus
+	DeletionGrace   time.Duration
 
 	missingRootKey atomic.Pointer[missingRootKey]
 	gateways       gatewayDirectory

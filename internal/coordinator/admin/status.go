@@ -26,6 +26,7 @@ func (s *Service) GetStatus(ctx context.Context, _ *protocol.Empty) (*protocol.C
 		AppliedIndex:   group.AppliedIndex,
 		InDoubtCount:   uint64(s.Store.CountInDoubt()),
 		Repair:         s.Repair.GetStatus(),
+		Stripes:        s.GetStripeStatus(),
 		AcceptsPuts:    true,
 		Space:          s.getSpaceStatus(volumes, group.LogTime),
 	}

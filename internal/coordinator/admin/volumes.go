@@ -69,8 +69,11 @@ func (s *Service) checkDrain(id protocol.VolumeID) error {
 // checkDrainSpace exempts a volume that is down, because its replicas would be copied without a drain too.
 func (s *Service) checkDrainSpace(request *protocol.DrainVolumeRequest) error {
 	cluster := s.Counter.GetCapacity(s.Liveness.GetSnapshot())
-	if request.Force || !cluster.GetVolume(request.VolumeId).IsLive {
+	if !cluster.GetVolume(request.VolumeId).IsLive {
 		return nil
+	}
+	if err := cluster.CheckStripeDrain(request.VolumeId, request.Force); err != nil || request.Force {
+		return err
 	}
 	if err := cluster.CheckDrain(request.VolumeId); err != nil || cluster.CheckWritable(typicalPutBytes) != nil {
 		return err

@@ -17,6 +17,8 @@ type Cluster struct {
 	*liveness.Snapshot
 	// GetReplicaCount returns the number of replicas that the metadata names on a volume.
 	GetReplicaCount func(protocol.VolumeID) uint64
+	// Stripes describes the chunks whose fragments are among those replicas.
+	Stripes *protocol.StripeCounts
 }
 
 func (c Cluster) getDomainID(volume *liveness.Volume) protocol.VolumeID {

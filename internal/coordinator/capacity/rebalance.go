@@ -53,9 +53,7 @@ func (c Cluster) SelectRebalanceSources() map[protocol.VolumeID]bool {
 		}
 	}
 	// A domain that has its share of every chunk can take no replica from another, however empty it is.
-	shardCount := protocol.PutLayout.CountShards()
-	replicasPerDomain := uint64(max(shardCount+1-c.Domains.Count(), 1))
-	maxDomainCount := totalCount / uint64(shardCount) * replicasPerDomain
+	maxDomainCount := c.computeMaxDomainCount(totalCount)
 	sourceIDs := map[protocol.VolumeID]bool{}
 	for _, source := range c.Volumes {
 		limit := c.getDestinationLimit(source)
@@ -102,18 +100,18 @@ func (c Cluster) selectDestination(
 	owner *protocol.Owner, chunk *protocol.Chunk, sourceID protocol.VolumeID, limit float64,
 ) protocol.VolumeID {
 	before := placement.GetChunkVolumes(chunk)
-	domainCount := c.Domains.CountSpanned(before.List())
+	shardBytes := int64(chunk.EstimateShardBytes())
 	keptIDs := slices.DeleteFunc(slices.Clone(before.List()), func(id protocol.VolumeID) bool { return id == sourceID })
 	selectVolumes := c.CopyPlacement.Select
-	if !c.Domains.IsShared(before) {
+	if !c.Domains.IsShared(before) && chunk.Stripe == nil {
 		selectVolumes = c.CopyPlacement.SelectInNewDomains
 	}
 	selected := selectVolumes(owner.Bucket, owner.Key, 1, keptIDs, func(id protocol.VolumeID) bool {
 		volume, after := c.GetVolume(id), placement.ReplaceVolume(before, sourceID, id)
-		return volume.Space.CanStore(int64(chunk.Size), limit) && c.getDestinationFullness(volume) < limit &&
-			c.Domains.CountSpanned(after.List()) >= domainCount &&
+		return volume.Space.CanStore(shardBytes, limit) && c.getDestinationFullness(volume) < limit &&
+			(c.Domains.CompareSpread(before, sourceID, id) >= 0 || !c.Domains.IsShared(after)) &&
 			// A chunk that is larger than the gap would move back and forth.
-			volume.Space.AddBytes(int64(chunk.Size)).GetFullness() < limit+minFullnessGap
+			volume.Space.AddBytes(shardBytes).GetFullness() < limit+minFullnessGap
 	})
 	if len(selected) == 0 {
 		return 0

@@ -42,6 +42,8 @@ type Config struct {
 
 type manager struct {
 	Config
+	// convertPage is nil unless the manager runs the scans of transitions.
+	convertPage PageConverter
 	// schedule belongs to revision, a result of Store.GetLifecycleRevision.
 	schedule schedule
 	revision uint64
@@ -49,11 +51,22 @@ type manager struct {
 	maxBatchCount int
 }
 
-// Run executes the lifecycle rules of all buckets until ctx, that of a leader's term, is done.
+// PageConverter converts the due versions of a page of scan, which was read at confirmedUnixMillis. After an error, the
+// page is read again.
+type PageConverter func(
+	ctx context.Context, scan *metadata.LifecycleScan, page metadata.LifecyclePage, confirmedUnixMillis int64,
+) error
+
+// Run executes the expiries of all buckets' lifecycle rules until ctx, that of a leader's term, is done.
 func Run(ctx context.Context, config Config) {
+	RunTransitions(ctx, config, nil)
+}
+
+// RunTransitions is Run for the rules' transitions, unless convertPage is nil.
+func RunTransitions(ctx context.Context, config Config, convertPage PageConverter) {
 	// After a rollback, the volumes' marks must reach the log first, and suspend the rules (R20).
 	async.Sleep(ctx, protocol.HeartbeatTimeout)
-	m := manager{Config: config, schedule: newSchedule(), maxBatchCount: maxBatchCost}
+	m := manager{Config: config, convertPage: convertPage, schedule: newSchedule(), maxBatchCount: maxBatchCost}
 	async.RunPeriodically(ctx, pollInterval, func() {
 		if err := m.runInterval(ctx); err != nil && ctx.Err() == nil {
 			m.Logger.Debug("lifecycle scan was interrupted", "error", err)
@@ -90,11 +103,20 @@ func (m *manager) loadScans(ctx context.Context) error {
 		return nil
 	}
 	defer m.pauseAfterRead(ctx, time.Now())
-	if err := m.schedule.updateBuckets(m.Store.ListLifecycleRevisions(), m.Store.ListLifecycleScans); err != nil {
+	if err := m.schedule.updateBuckets(m.Store.ListLifecycleRevisions(), m.listScans); err != nil {
 		return err
 	}
 	m.revision = revision
 	return nil
+}
+
+func (m *manager) listScans(bucketName string) ([]*metadata.LifecycleScan, error) {
+	scans, err := m.Store.ListLifecycleScans(bucketName)
+	isTransition := m.convertPage != nil
+	return slices.DeleteFunc(
+		scans,
+		func(s *metadata.LifecycleScan) bool { return s.ID.IsTransition() != isTransition },
+	), err
 }
 
 // advanceScan moves the cursor past one page, once each of the page's commands has applied.
@@ -111,7 +133,12 @@ func (m *manager) advanceScan(ctx context.Context, s *scan, confirmedUnixMillis 
 			return expiry.Action == protocol.LifecycleAction_EXPIRE_CURRENT
 		})
 	}
-	if err := m.logExpiries(ctx, s.Lifecycle.Rules, page.Expiries); err != nil {
+	if m.convertPage != nil {
+		err = m.convertPage(ctx, s.LifecycleScan, page, confirmedUnixMillis)
+	} else {
+		err = m.logExpiries(ctx, s.Lifecycle.Rules, page.Expiries)
+	}
+	if err != nil {
 		return err
 	}
 	s.Progress.Cursor, s.isRunning = page.NextCursor, page.NextCursor != nil

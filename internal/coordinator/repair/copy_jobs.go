@@ -23,6 +23,7 @@ func (c *copier) listCopyJobs() []*copyJob {
 	return []*copyJob{
 		{findWork: c.findSecondCopyWork, runPass: c.runSecondCopyPass},
 		{findWork: c.findUnreachableWork, runPass: c.runUnreachablePass},
+		{findWork: c.findLowMarginWork, runPass: c.runLowMarginPass},
 		c.newEvacuationJob(lostReason, c.findLostWork),
 		c.newEvacuationJob(drainReason, c.findDrainWork),
 		{findWork: c.findMaintenanceWork, runPass: c.runMaintenancePass},

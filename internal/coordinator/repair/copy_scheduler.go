@@ -65,6 +65,7 @@ func (m *Manager) copyUntilSettingsChange(ctx context.Context, listJobs func(*co
 	limits := newThrottle(bytesPerSecond, store.GetPacer().GetSlowdown,
 		func() float64 { return m.config.Liveness.GetSnapshot().MedianSlowdown })
 	c := &copier{Manager: m, throttle: limits}
+	m.sharedThrottle.Store(&sharedThrottle{limits, ctx})
 	cancelIfOutdated := func() {
 		if getVolumeBytesPerSecond(store.GetRepairSettings()) != bytesPerSecond {
 			cancel()

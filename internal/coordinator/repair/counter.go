@@ -64,6 +64,8 @@ type missingReplicas struct {
 	// maxVolumeCount is the most that one volume lacks, so a lower bound of the affected chunks.
 	maxVolumeCount  uint64
 	totalChunkCount uint64
+	// stripes describes those of the chunks that are not replicated.
+	stripes *protocol.StripeCounts
 	// needsScan means that only a scan can tell how many chunks are on several of unreadableIDs.
 	needsScan bool
 }
@@ -84,20 +86,34 @@ func (c *Counter) countMissingReplicas(isMissing func(*liveness.Volume) bool) mi
 	}
 	// The counters are not read atomically, and rounding up keeps a missing replica from counting as 0.
 	shardCount := uint64(protocol.PutLayout.CountShards())
-	result.totalChunkCount = (totalCount + shardCount - 1) / shardCount
+	result.stripes = c.Store.GetStripeCounts()
+	replicaCount := totalCount - min(totalCount, result.stripes.CountFragments())
+	result.totalChunkCount = (replicaCount+shardCount-1)/shardCount + result.stripes.CountChunks()
 	result.needsScan = result.unreadableCount < totalCount && canShareChunk(c.Store, volumes, result.unreadableIDs)
 	return result
+}
+
+// countCertainlyUnreadable returns the chunks without which there is no way for so many replicas to be missing.
+func (m missingReplicas) countCertainlyUnreadable() uint64 {
+	replicatedCount := m.totalChunkCount - m.stripes.CountChunks()
+	toleratedCount, maxRequiredCount := replicatedCount*uint64(protocol.PutLayout.CountRedundant()), uint64(1)
+	for _, shape := range m.stripes.GetShapes() {
+		toleratedCount += shape.ChunkCount * uint64(shape.ParityCount)
+		maxRequiredCount = max(maxRequiredCount, uint64(shape.DataCount))
+	}
+	missingCount := m.unreadableCount + m.damagedCount
+	if missingCount >= replicatedCount*protocol.PutShardCount+m.stripes.CountFragments() {
+		return m.totalChunkCount
+	}
+	return (missingCount - min(missingCount, toleratedCount)) / maxRequiredCount
 }
 
 // countChunks combines the counters, which are current, with an overlap that may be older or incomplete.
 func (m missingReplicas) countChunks(scanned, damage overlap) *protocol.ChunkCounts {
 	missingCount := m.unreadableCount + m.damagedCount
 	// A critical chunk lacks at least redundantCount replicas, and an unreadable one more than that.
-	redundantCount := uint64(protocol.PutLayout.CountRedundant())
-	// There is no other way for so many replicas to be missing.
-	minUnreadableCount := (missingCount - min(missingCount, redundantCount*m.totalChunkCount)) /
-		uint64(protocol.PutLayout.CountRequired())
-	unreadableCount := max(scanned.unreadableCount+damage.unreadableCount, minUnreadableCount)
+	redundantCount := uint64(protocol.LeastRedundantLayout.CountRedundant())
+	unreadableCount := max(scanned.unreadableCount+damage.unreadableCount, m.countCertainlyUnreadable())
 	unreadableCount = min(unreadableCount, missingCount/(redundantCount+1))
 	criticalCount := max(scanned.criticalCount+damage.criticalCount, unreadableCount)
 	criticalCount = min(criticalCount, (missingCount-unreadableCount)/redundantCount)

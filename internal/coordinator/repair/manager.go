@@ -63,6 +63,10 @@ type Manager struct {
 	// runningMaintenanceCopyCount is the number of copies in progress that would increase maintenanceOnlyCount.
 	runningMaintenanceCopyCount atomic.Uint64
 
+	sharedThrottle atomic.Pointer[sharedThrottle]
+	// runningBatchCount and lastBatchTime describe the batches of copies that pause conversion.
+	runningBatchCount atomic.Int64
+	lastBatchTime     atomic.Pointer[time.Time]
 	// suspicions maps a suspicionKey to its last suspicion.
 	suspicions sync.Map
 	silences   atomic.Pointer[map[protocol.VolumeID]silence]

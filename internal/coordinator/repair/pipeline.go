@@ -133,9 +133,12 @@ func (p *pipeline) startTask(ctx context.Context, task chunkTask) {
 	}
 	for _, step := range task.moves {
 		sources := listSources(task.volumes, task.chunk, step.replica)
-		margin := task.chunk.GetLayout().ComputeMargin(len(sources))
-		if !margin.IsReadable() {
-			p.finishTask(task, fmt.Errorf("no source is live among the volumes %v", listVolumeIDs(task.chunk)))
+		margin, isPlainCopy := task.chunk.GetLayout().ComputeMargin(len(sources)), canCopyFragment(task, step)
+		if isPlainCopy {
+			sources = slices.Concat(sources[len(sources)-1:], sources[:len(sources)-1])
+		} else if !margin.IsReadable() {
+			p.finishTask(task, fmt.Errorf("%s live among the volumes %v", describeMissingSources(task.chunk),
+				listVolumeIDs(task.chunk)))
 			return
 		}
 		task.suspicionScope = scopeAllCopies
@@ -213,6 +216,7 @@ func (p *pipeline) waitUntilSealed(batch *copyBatch) {
 }
 
 func (p *pipeline) runBatch(ctx context.Context, batch *copyBatch) {
+	defer p.recordActivity(p.reason)()
 	p.waitUntilSealed(batch)
 	err := p.throttle.runCopies(ctx, batch.destinationID, batch.copies, p.reason == secondCopyReason, func() error {
 		p.runCurrentCopies(ctx, batch)
@@ -274,7 +278,7 @@ func (p *pipeline) countCopy(task chunkTask, copyErr error) {
 		return
 	}
 	p.copiedCount.Add(1)
-	p.copiedBytes.Add(uint64(task.chunk.Size))
+	p.copiedBytes.Add(uint64(task.chunk.EstimateShardBytes()))
 }
 
 // continueTask plans again from the current row, unless the copy that has just ended was the last move of task.
@@ -299,7 +303,8 @@ func (p *pipeline) continueTask(ctx context.Context, task chunkTask, destination
 		p.finishTask(task, copyErr)
 	case len(task.failedIDs)+1 == maxDestinationCount:
 		// Unless the sources are known to be at fault, the next pass starts with other destinations.
-		if _, readableCount, _ := p.inspectReplicas(task.chunk); readableCount > 0 {
+		_, readableCount, _ := p.inspectReplicas(task.chunk)
+		if task.chunk.GetLayout().ComputeMargin(readableCount).IsReadable() {
 			p.suspectDestinations(task.volumes, task.suspicionScope, append(task.failedIDs, destinationID)...)
 		}
 		p.finishTask(task, copyErr)

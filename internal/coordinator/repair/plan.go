@@ -20,7 +20,7 @@ type move struct {
 	isDamaged bool
 	// isUrgent means that the chunk has at most one readable replica that is not damaged.
 	isUrgent bool
-	// mustGainDomain excludes the destinations with which the chunk would span no further failure domain.
+	// mustGainDomain excludes the destinations with which the chunk would be spread no better over the failure domains.
 	mustGainDomain bool
 	// mustLeaveMaintenance excludes the destinations that are in maintenance.
 	mustLeaveMaintenance bool
@@ -64,27 +64,35 @@ func isDownAndInactive(volume *liveness.Volume) bool {
 
 // planSecondCopy gives a chunk with one readable replica a second one.
 func planSecondCopy(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *protocol.Chunk) []move {
-	isServed := func(replica *protocol.Replica) bool { return volumes.GetVolume(replica.VolumeId).IsServing }
-	if !chunk.ComputeMargin(isServed).IsCritical() {
-		return nil
-	}
-	isDue := func(id protocol.VolumeID) bool { return isDownAndInactive(volumes.GetVolume(id)) }
-	return planEvacuation(isDue)(volumes, owner, chunk)
+	return planUpToMargin(0, isDownAndInactive)(volumes, owner, chunk)
 }
 
-// planSeparation moves a replica out of a failure domain that has several, if the chunk gains a domain (R21). A chunk
-// with a replica on a volume that is not active is left to the job for that volume.
+// planUpToMargin moves the replicas on the volumes that isDue accepts, while a chunk has at most margin.
+func planUpToMargin(margin protocol.Margin, isDue func(*liveness.Volume) bool) planner {
+	return func(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *protocol.Chunk) []move {
+		isServed := func(replica *protocol.Replica) bool { return volumes.GetVolume(replica.VolumeId).IsServing }
+		if chunk.ComputeMargin(isServed) > margin {
+			return nil
+		}
+		return planEvacuation(func(id protocol.VolumeID) bool { return isDue(volumes.GetVolume(id)) })(volumes, owner, chunk)
+	}
+}
+
+// planSeparation moves a replica out of a failure domain that has several, if the chunk gains a domain (R21), and a
+// fragment out of one above the domain limit, if that evens the stripe out. A chunk with a replica on a volume
+// that is not active is left to the job for that volume.
 func planSeparation(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *protocol.Chunk) []move {
+	ids, limit := listVolumeIDs(chunk), 1
+	if chunk.Stripe != nil {
+		limit = volumes.Domains.GetSeparationLimit(chunk.GetLayout())
+	}
 	var moves []move
 	for _, replica := range slices.Backward(chunk.Replicas) {
 		volume, step := volumes.GetVolume(replica.VolumeId), move{replica: replica, mustGainDomain: true}
 		if !volume.IsActive() {
 			return nil
 		}
-		sharesDomain := slices.ContainsFunc(chunk.Replicas, func(other *protocol.Replica) bool {
-			return other != replica && volume.SharesFailureDomain(volumes.GetVolume(other.VolumeId))
-		})
-		switch {
+		switch sharesDomain := volumes.Domains.CountInDomainOf(replica.VolumeId, ids) > limit; {
 		case !sharesDomain || selectByRank(volumes, owner, chunk, step) == 0:
 		case volume.IsServing:
 			moves = append(moves, step)
@@ -124,17 +132,16 @@ func selectDestination(
 
 // canCopyTo reports whether the volume destinationID is writable, and R21 and R26 allow it to take the copy of step.
 func canCopyTo(volumes *liveness.Snapshot, chunk *protocol.Chunk, step move, destinationID protocol.VolumeID) bool {
-	destination, sizeBytes := volumes.GetVolume(destinationID), int64(chunk.Size)
+	destination, sizeBytes := volumes.GetVolume(destinationID), int64(chunk.EstimateShardBytes())
 	hasSpace := destination.Space.CanStore(sizeBytes, protocol.CopyFullnessLimit) ||
 		destination.Space.CanStore(sizeBytes, protocol.UrgentCopyFullnessLimit) &&
 			mayFillVolume(volumes, chunk, step, destinationID)
 	ids := placement.GetChunkVolumes(chunk)
-	after := placement.ReplaceVolume(ids, step.replica.VolumeId, destinationID)
 	if !isAllowedInMaintenance(volumes, chunk, step, destinationID) {
 		return false
 	}
 	return destination.IsWritable && hasSpace && volumes.Domains.AllowsCopy(ids, step.replica.VolumeId, destinationID) &&
-		(!step.mustGainDomain || volumes.Domains.CountSpanned(after.List()) > volumes.Domains.CountSpanned(ids.List()))
+		(!step.mustGainDomain || volumes.Domains.CompareSpread(ids, step.replica.VolumeId, destinationID) > 0)
 }
 
 // isAllowedInMaintenance reports whether chunk keeps a readable replica outside maintenance after the copy of step to
@@ -164,7 +171,7 @@ func isAllowedInMaintenance(
 		return false
 	default:
 		isUrgent := step.isUrgent || slices.ContainsFunc(slices.DeleteFunc(listVolumeIDs(chunk), isReplaced), isDown)
-		return isUrgent || !volumes.HasSpaceOutsideMaintenance(chunk.Size)
+		return isUrgent || !volumes.HasSpaceOutsideMaintenance(chunk.EstimateShardBytes())
 	}
 }
 

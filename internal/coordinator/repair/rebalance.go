@@ -17,7 +17,11 @@ const (
 
 // GetCapacity combines volumes with the metadata's replica counts.
 func (c *Counter) GetCapacity(volumes *liveness.Snapshot) capacity.Cluster {
-	return capacity.Cluster{Snapshot: volumes, GetReplicaCount: c.Store.GetReplicaCount}
+	return capacity.Cluster{
+		Snapshot:        volumes,
+		GetReplicaCount: c.Store.GetReplicaCount,
+		Stripes:         c.Store.GetStripeCounts(),
+	}
 }
 
 func (c *copier) findRebalanceWork() copyWork {

@@ -15,18 +15,22 @@ import (
 // and a zone's return finds the other two at their highest load (journal/zones.md).
 const initialSeparationsPerSecond = 250
 
+const separationReason = "shared failure domain"
+
 // hasEnoughDomains reports whether no chunk needs to share a failure domain.
 func hasEnoughDomains(volumes *liveness.Snapshot) bool {
 	return placement.CanSeparate(protocol.PutLayout, volumes.Domains.Count())
 }
 
-// canShareChunk reports whether two of the volumes ids may hold replicas of one chunk.
+// canShareChunk reports whether the volumes ids may hold two replicas of one chunk, or so many fragments of a stripe
+// that it has no margin without them.
 func canShareChunk(store *metadata.Store, volumes *liveness.Snapshot, ids volumeSet) bool {
 	if len(ids) < 2 {
 		return false
 	}
 	shared := store.GetSharedChunks()
-	return !shared.IsCounted || shared.Count > 0 || countDomains(volumes, ids) > 1
+	return !shared.IsCounted || shared.Count > 0 || countDomains(volumes, ids) > 1 ||
+		canReduceStripeMargin(store, volumes, ids, 0)
 }
 
 // findSeparationWork returns the chunks that share a failure domain, while a third domain can be reached (R21).
@@ -46,7 +50,7 @@ func (c *copier) runSeparationPass(ctx context.Context, _ func() *copyWork) (rep
 	recount := c.startRecount()
 	limiter := newCopyLimiter(c.config.Store.GetPacer().GetSlowdown)
 	limiter.limiter.SetLimit(initialSeparationsPerSecond)
-	result := c.runLimitedScanPass(ctx, "shared failure domain", recount.countIfShared, planSeparation, limiter)
+	result := c.runLimitedScanPass(ctx, separationReason, recount.countIfShared, planSeparation, limiter)
 	// The logged count is an upper bound, which only a scan can lower to the number of chunks that exist.
 	if result.movedCount == 0 && result.hasSeenAllChunks && recount.foundCount.Load() < recount.initial.Count {
 		c.logFailure(ctx, c.logRecount(ctx, recount), "count of the chunks that share a domain was not logged")

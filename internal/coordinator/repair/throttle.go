@@ -108,11 +108,20 @@ func (t *throttle) getLimits(id protocol.VolumeID) *volumeLimits {
 	return t.limits[id]
 }
 
-func computeCostBytes(job txn.Copy) int {
-	return max(int(job.Chunk.Size), minCopyCostBytes)
+// listReadSources returns the sources from each of which job reads one shard, unless one fails.
+func listReadSources(job txn.Copy) []*protocol.CopySource {
+	if job.Sources[0].Replica.EqualVT(job.Replaces) {
+		return job.Sources[:1]
+	}
+	return job.Sources[:min(job.Chunk.GetLayout().CountRequired(), len(job.Sources))]
 }
 
-// runCopies calls run once the limits of the destination, of each copy's first source and of the leader allow copies.
+// computeCostBytes returns what the destination of job receives.
+func computeCostBytes(job txn.Copy) int {
+	return max(len(listReadSources(job))*int(job.Chunk.EstimateShardBytes()), minCopyCostBytes)
+}
+
+// runCopies calls run once the limits of the destination, of each copy's sources and of the leader allow copies.
 func (t *throttle) runCopies(
 	ctx context.Context,
 	destinationID protocol.VolumeID,
@@ -131,13 +140,15 @@ func (t *throttle) runCopies(
 	}
 	defer window.weights.Release(weight)
 	for _, job := range copies {
-		source := t.getLimits(job.Sources[0].Replica.VolumeId)
-		costBytes := computeCostBytes(job)
+		sources, costBytes := listReadSources(job), computeCostBytes(job)
 		if !job.MayFillVolume {
 			costBytes = int(float64(costBytes) * t.getVolumeSlowdown())
 		}
-		if err := waitForBytes(ctx, costBytes, source.outgoingBytes, destination.incomingBytes); err != nil {
-			return err
+		for _, source := range sources {
+			outgoing := t.getLimits(source.Replica.VolumeId).outgoingBytes
+			if err := waitForBytes(ctx, costBytes/len(sources), outgoing, destination.incomingBytes); err != nil {
+				return err
+			}
 		}
 	}
 	if err := t.copyLimiter.admitCopies(ctx, len(copies)); err != nil {

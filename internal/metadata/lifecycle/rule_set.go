@@ -29,12 +29,20 @@ func NewRuleSet(rules []*protocol.LifecycleRule) *RuleSet {
 
 // FindDueRule returns the index of a rule for which Rule.IsDue holds.
 func (s *RuleSet) FindDueRule(subject *Subject, clock Clock) (ruleIndex uint32, isFound bool) {
+	return s.findRule(subject, clock, false)
+}
+
+// findRule takes no function, whose call would move every scanned subject to the heap.
+func (s *RuleSet) findRule(
+	subject *Subject, clock Clock, isTransition bool,
+) (ruleIndex uint32, isFound bool) {
 	for _, length := range s.prefixLengths {
 		if length > len(subject.Key) {
 			break
 		}
 		for _, index := range s.indexesByPrefix[subject.Key[:length]] {
-			if s.rules[index].IsDue(subject, clock) {
+			rule := s.rules[index]
+			if isTransition && rule.IsTransitionDue(subject, clock) || !isTransition && rule.IsDue(subject, clock) {
 				return index, true
 			}
 		}

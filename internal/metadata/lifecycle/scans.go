@@ -12,6 +12,12 @@ import (
 // ScanID names a periodic scan of a bucket: a table, the period in seconds as a uint32, and a prefix of object keys.
 type ScanID []byte
 
+// transitionFlag is added to the table of a scan that converts. Those can take days, so no expiry shares them.
+const transitionFlag = 0x80
+
+// IsTransition reports whether the scan finds versions to convert, instead of those to remove.
+func (s ScanID) IsTransition() bool { return s[0]&transitionFlag != 0 }
+
 // newScanID gives a scan the period of the age that it looks for, and at most a day.
 func newScanID(table byte, ageSeconds uint64, prefix string) ScanID {
 	periodSeconds := min(cmp.Or(ageSeconds, protocol.SecondsPerDay), protocol.SecondsPerDay)
@@ -19,7 +25,7 @@ func newScanID(table byte, ageSeconds uint64, prefix string) ScanID {
 }
 
 // GetTable returns schema.TableObject, schema.TableVersion or schema.TableUploadListing.
-func (s ScanID) GetTable() byte { return s[0] }
+func (s ScanID) GetTable() byte { return s[0] &^ transitionFlag }
 
 // GetPeriodMillis returns the time between the starts of two cycles.
 func (s ScanID) GetPeriodMillis() int64 { return 1000 * int64(schema.ParseFirstUint32(s)) }
@@ -57,5 +63,6 @@ func appendRuleScans(scans []ScanID, rule *protocol.LifecycleRule) []ScanID {
 	if rule.UploadAgeSeconds != 0 {
 		scans = append(scans, newScanID(schema.TableUploadListing, rule.UploadAgeSeconds, rule.Prefix))
 	}
-	return scans
+	scans = appendTransitionScan(scans, schema.TableObject, rule.CurrentTransition, rule.Prefix)
+	return appendTransitionScan(scans, schema.TableVersion, rule.NoncurrentTransition, rule.Prefix)
 }

@@ -88,7 +88,7 @@ func (m *Machine) observeVolumeChange(v *volume, previous *protocol.Volume) {
 	m.volumes.domains = nil
 	hasMoved := protocol.NormalizeFailureDomain(previous.FailureDomain) !=
 		protocol.NormalizeFailureDomain(v.description.FailureDomain)
-	if m.updateDomainTier() || hasMoved && m.state.SharedChunks != nil && v.counters.ReplicaCount > 0 {
+	if m.updateSeparationLimits() || hasMoved && m.state.SharedChunks != nil && v.counters.ReplicaCount > 0 {
 		m.startRecount()
 	}
 }

@@ -11,7 +11,7 @@ import (
 // countStripe sees every stripe that enters or leaves an owner row. State.stripes is nil while there is none.
 func (m *Machine) countStripe(chunk *schema.ChunkRow, sign int64) {
 	if m.state.Stripes == nil {
-		m.state.Stripes = &protocol.StripeCounts{DomainTier: uint32(m.volumes.getDomains().GetTier())}
+		m.state.Stripes = &protocol.StripeCounts{}
 	}
 	counts, layout := m.state.Stripes, chunk.Replicas.Layout
 	index, isKnown := slices.BinarySearchFunc(counts.Shapes, layout,
@@ -21,6 +21,7 @@ func (m *Machine) countStripe(chunk *schema.ChunkRow, sign int64) {
 	if !isKnown {
 		counts.Shapes = slices.Insert(counts.Shapes, index, &protocol.ShapeCount{
 			DataCount: uint32(layout.CountRequired()), ParityCount: uint32(layout.CountRedundant()),
+			SeparationLimit: uint32(m.volumes.getDomains().GetSeparationLimit(layout)),
 		})
 	}
 	shape := counts.Shapes[index]
@@ -48,13 +49,11 @@ func (m *Machine) countFormerReplicas(chunk *schema.ChunkRow, sign int64) {
 	counts.FormerChunkBytes += uint64(sign * int64(chunk.Size))
 }
 
-// updateDomainTier reports whether the domain limits of existing stripes have changed since its last call.
-func (m *Machine) updateDomainTier() (hasChanged bool) {
-	counts := m.state.Stripes
-	if counts == nil {
-		return false
+// updateSeparationLimits reports whether the limit of an existing stripe has changed since its last call.
+func (m *Machine) updateSeparationLimits() (hasChanged bool) {
+	for _, shape := range m.state.Stripes.GetShapes() {
+		limit := uint32(m.volumes.getDomains().GetSeparationLimit(protocol.GetStripeLayout(shape)))
+		shape.SeparationLimit, hasChanged = limit, hasChanged || limit != shape.SeparationLimit
 	}
-	previous := counts.DomainTier
-	counts.DomainTier = uint32(m.volumes.getDomains().GetTier())
-	return counts.DomainTier != previous
+	return hasChanged
 }

@@ -37,7 +37,7 @@ func (m *Machine) decideConversion(
 		return refusal, false
 	}
 	chunk, hasChunk := m.getChunk(write.Owner)
-	ids := protocol.NewPerShard(protocol.GetStripeLayout(prepare.Conversion), prepare.VolumeIds...)
+	domainLimit := m.volumes.getDomains().GetDomainLimit(protocol.GetStripeLayout(prepare.Conversion))
 	switch {
 	case !hasChunk || chunk.WriteID != prepare.Conversion.WriteTransactionId:
 		return newAborted(id, "its owner does not hold the chunk to convert"), false
@@ -47,9 +47,9 @@ func (m *Machine) decideConversion(
 		return newAborted(id, "its chunk is already a stripe"), false
 	case write.Owner.UploadId != 0 && !m.isCompletedContent(write.Owner):
 		return newAborted(id, "its chunk is not content of a completed upload"), false
-	case m.volumes.getDomains().IsShared(ids):
+	case m.volumes.getDomains().ExceedsLimit(prepare.VolumeIds, domainLimit):
 		return newAborted(id, fmt.Sprintf("volumes %v exceed the limit of %d fragments per failure domain",
-			prepare.VolumeIds, m.volumes.getDomains().GetDomainLimit(ids.Layout))), false
+			prepare.VolumeIds, domainLimit)), false
 	}
 	m.countRemovedChunk(chunk.GetVolumes())
 	for _, name := range chunk.Replicas.List() {

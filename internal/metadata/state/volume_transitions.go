@@ -39,7 +39,12 @@ func (m *Machine) checkVolumeTransition(v *volume, next protocol.VolumeState) *p
 			activeCount++
 		}
 	}
-	if shardCount := m.state.Stripes.CountRequiredVolumes(); activeCount < shardCount {
+	// The drain of a lost volume takes no room from stripes, and may be needed for puts to resume.
+	shardCount := protocol.PutShardCount
+	if current == protocol.VolumeState_VOLUME_ACTIVE {
+		shardCount = m.state.Stripes.CountRequiredVolumes()
+	}
+	if activeCount < shardCount {
 		return newRefusal(protocol.Code_PRECONDITION_FAILED,
 			"draining volume %d would leave %d active volumes, but every chunk needs %d",
 			id, activeCount, shardCount)
