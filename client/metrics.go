@@ -57,6 +57,10 @@ func (c *Client) registerMetrics(registerer prometheus.Registerer) error {
 			func() uint64 {
 				return c.sumOverCells(func(cell *cellClient) uint64 { return cell.reader.CountHedges() })
 			}),
+		newMetric(prometheus.CounterValue, "inconsistent_stripes_total", "Reads whose intact fragments gave wrong bytes.",
+			func() uint64 {
+				return c.sumOverCells(func(cell *cellClient) uint64 { return cell.reader.CountUndecodableStripes() })
+			}),
 		newMetric(prometheus.CounterValue, "leaderless_rounds_total", "Read rounds that ended without the leader.",
 			func() uint64 {
 				return c.sumOverCells(func(cell *cellClient) uint64 { return cell.router.CountLeaderlessRounds() })

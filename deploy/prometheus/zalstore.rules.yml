@@ -138,6 +138,20 @@ groups:
         annotations:
           summary: Volumes retain replicas from before a restore, which are neither repaired nor freed.
           action: Run 'zalstore retained recover', reinstate what the application confirms, and release the rest.
+      - alert: ZalstoreConversionStalled
+        expr: max by (cell) (zalstore_conversion_stalled) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Objects that are due for STANDARD_IA are not being converted, so their space does not return.
+          action: Run 'zalstore status', which names the cause.
+      - alert: ZalstoreStripeInconsistent
+        expr: sum(increase(zalstore_client_inconsistent_stripes_total[1h])) > 0
+        for: 0m
+        labels: {severity: critical}
+        annotations:
+          summary: Fragments that match their checksums did not decode to their chunk.
+          action: Find the key in the gateway's log, run 'zalstore fsck --deep', and copy the key onto itself.
       - alert: ZalstoreLifecyclesSuspended
         expr: max by (cell) (zalstore_lifecycles_suspended) > 0
         for: 1h

@@ -65,7 +65,7 @@ func (c *coordinator) selectReadPool(request rpc.Message) *readPool {
 // checkAnswer returns an error if a client must not get the answer to request. It follows the read, so the version is
 // at least that of every row in the answer (R18).
 func (c *coordinator) checkAnswer(request rpc.Message, arrivalTime time.Time) error {
-	switch request.(type) {
+	switch request := request.(type) {
 	case *protocol.LookupRequest, *protocol.Query, *protocol.ReadFeedRequest, *protocol.GetLifecycleRequest:
 		versionErr := protocol.CheckSupportedVersion("gateway or client", getCallerVersion(request),
 			c.store.GetClusterVersion())
@@ -74,7 +74,11 @@ func (c *coordinator) checkAnswer(request rpc.Message, arrivalTime time.Time) er
 			return cmp.Or(versionErr, c.marks.CheckNotRolledBack())
 		}
 		return cmp.Or(checkIsServing(&c.config, c.store), versionErr, c.checkIsCurrent(arrivalTime))
-	case *protocol.DataKey, *protocol.ListInventoryRequest, *protocol.GetInventoryRequest:
+	case *protocol.ListInventoryRequest:
+		return cmp.Or(c.checkKnowsStripes(request.SupportedVersion), c.checkIsCurrent(arrivalTime))
+	case *protocol.GetInventoryRequest:
+		return cmp.Or(c.checkKnowsStripes(request.SupportedVersion), c.checkIsCurrent(arrivalTime))
+	case *protocol.DataKey:
 		return c.checkIsCurrent(arrivalTime)
 	default:
 		return nil

@@ -72,6 +72,7 @@ func (c *coordinator) registerMetrics() {
 		"Replicas that were reported missing or corrupt and have not been replaced.",
 		c.store.CountDamaged)
 	c.registerRiskMetrics(factory)
+	c.registerStripeMetrics(factory)
 	c.registerSlotMetrics(factory)
 	c.registerSpaceMetrics(factory)
 	if c.config.Registerer != nil {

@@ -90,3 +90,12 @@ func (t *oldCallerTable) getVersionReport(context.Context, *protocol.Empty) (*pr
 	}
 	return report, nil
 }
+
+// checkKnowsStripes refuses the inventory of a cluster with stripes to a program that would call a chunk with one
+// fragment readable, and might then erase its other copies.
+func (c *coordinator) checkKnowsStripes(callerVersion protocol.ClusterVersion) error {
+	if c.store.GetStripeCounts() == nil {
+		return nil
+	}
+	return protocol.CheckSupportedVersion("program", callerVersion, protocol.ClusterVersion3)
+}

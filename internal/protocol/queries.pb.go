@@ -1320,8 +1320,10 @@ type ListInventoryRequest struct {
 	StartAfter *Owner `protobuf:"bytes,3,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
 	// Limits the chunks of each object as LookupRequest.max_response_bytes does. Lookups return the others.
 	MaxEntryBytes uint32 `protobuf:"varint,4,opt,name=max_entry_bytes,json=maxEntryBytes,proto3" json:"max_entry_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A cluster with stripes refuses a caller below version 3, which would take fragments for replicas.
+	SupportedVersion ClusterVersion `protobuf:"varint,40,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListInventoryRequest) Reset() {
@@ -1382,6 +1384,13 @@ func (x *ListInventoryRequest) GetMaxEntryBytes() uint32 {
 	return 0
 }
 
+func (x *ListInventoryRequest) GetSupportedVersion() ClusterVersion {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
+}
+
 // GetInventoryRequest is answered with one entry per owner, in order, up to the size of a page.
 type GetInventoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1391,9 +1400,11 @@ type GetInventoryRequest struct {
 	MaxEntryBytes uint32 `protobuf:"varint,2,opt,name=max_entry_bytes,json=maxEntryBytes,proto3" json:"max_entry_bytes,omitempty"`
 	// If not empty, each owner selects the version that the upload with the same index has completed. If there is none,
 	// the entry is empty or has another version of the key.
-	UploadIds     []uint64 `protobuf:"varint,3,rep,packed,name=upload_ids,json=uploadIds,proto3" json:"upload_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UploadIds []uint64 `protobuf:"varint,3,rep,packed,name=upload_ids,json=uploadIds,proto3" json:"upload_ids,omitempty"`
+	// As in ListInventoryRequest.
+	SupportedVersion ClusterVersion `protobuf:"varint,40,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetInventoryRequest) Reset() {
@@ -1445,6 +1456,13 @@ func (x *GetInventoryRequest) GetUploadIds() []uint64 {
 		return x.UploadIds
 	}
 	return nil
+}
+
+func (x *GetInventoryRequest) GetSupportedVersion() ClusterVersion {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
 }
 
 type Inventory struct {
@@ -1706,18 +1724,20 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"revokedIds\"9\n" +
 	"\x0fAccessKeyDigest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xa3\x01\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xd0\x01\n" +
 	"\x14ListInventoryRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x123\n" +
 	"\vstart_after\x18\x03 \x01(\v2\x12.zalstore.v1.OwnerR\n" +
 	"startAfter\x12&\n" +
-	"\x0fmax_entry_bytes\x18\x04 \x01(\rR\rmaxEntryBytes\"\x88\x01\n" +
+	"\x0fmax_entry_bytes\x18\x04 \x01(\rR\rmaxEntryBytes\x12+\n" +
+	"\x11supported_version\x18( \x01(\rR\x10supportedVersion\"\xb5\x01\n" +
 	"\x13GetInventoryRequest\x12*\n" +
 	"\x06owners\x18\x01 \x03(\v2\x12.zalstore.v1.OwnerR\x06owners\x12&\n" +
 	"\x0fmax_entry_bytes\x18\x02 \x01(\rR\rmaxEntryBytes\x12\x1d\n" +
 	"\n" +
-	"upload_ids\x18\x03 \x03(\x04R\tuploadIds\"\x90\x01\n" +
+	"upload_ids\x18\x03 \x03(\x04R\tuploadIds\x12+\n" +
+	"\x11supported_version\x18( \x01(\rR\x10supportedVersion\"\x90\x01\n" +
 	"\tInventory\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.zalstore.v1.InventoryEntryR\aentries\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12)\n" +

@@ -467,6 +467,7 @@ func (m *ListInventoryRequest) CloneVT() *ListInventoryRequest {
 	r.Prefix = m.Prefix
 	r.StartAfter = m.StartAfter.CloneVT()
 	r.MaxEntryBytes = m.MaxEntryBytes
+	r.SupportedVersion = m.SupportedVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -484,6 +485,7 @@ func (m *GetInventoryRequest) CloneVT() *GetInventoryRequest {
 	}
 	r := new(GetInventoryRequest)
 	r.MaxEntryBytes = m.MaxEntryBytes
+	r.SupportedVersion = m.SupportedVersion
 	if rhs := m.Owners; rhs != nil {
 		tmpContainer := make([]*Owner, len(rhs))
 		for k, v := range rhs {
@@ -1339,6 +1341,9 @@ func (this *ListInventoryRequest) EqualVT(that *ListInventoryRequest) bool {
 	if this.MaxEntryBytes != that.MaxEntryBytes {
 		return false
 	}
+	if this.SupportedVersion != that.SupportedVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1383,6 +1388,9 @@ func (this *GetInventoryRequest) EqualVT(that *GetInventoryRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.SupportedVersion != that.SupportedVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2743,6 +2751,13 @@ func (m *ListInventoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SupportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.MaxEntryBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxEntryBytes))
 		i--
@@ -2804,6 +2819,13 @@ func (m *GetInventoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.UploadIds) > 0 {
 		var pksize2 int
@@ -3576,6 +3598,9 @@ func (m *ListInventoryRequest) SizeVT() (n int) {
 	if m.MaxEntryBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxEntryBytes))
 	}
+	if m.SupportedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3601,6 +3626,9 @@ func (m *GetInventoryRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.SupportedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6827,6 +6855,25 @@ func (m *ListInventoryRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedVersion |= ClusterVersion(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7006,6 +7053,25 @@ func (m *GetInventoryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UploadIds", wireType)
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedVersion |= ClusterVersion(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

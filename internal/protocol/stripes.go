@@ -93,6 +93,19 @@ func (c *StripeCounts) CountChunks() (count uint64) {
 	return count
 }
 
+// SumChunkBytes returns the size of the content of all stripes.
+func (c *StripeCounts) SumChunkBytes() (totalBytes uint64) {
+	for _, shape := range c.GetShapes() {
+		totalBytes += shape.ChunkBytes
+	}
+	return totalBytes
+}
+
+// GetFormerReplicaBytes returns the disk space of the former replicas.
+func (c *StripeCounts) GetFormerReplicaBytes() uint64 {
+	return c.GetFormerChunkBytes() * ReplicaCount
+}
+
 // CountFragments returns the number of fragments of all stripes.
 func (c *StripeCounts) CountFragments() (count uint64) {
 	for _, shape := range c.GetShapes() {

@@ -22,12 +22,12 @@ var ErrUndecodable = errors.New("intact fragments do not decode to the chunk")
 
 // OpenFunc verifies content, which holds the blocks of a chunk from the offset start on, and may then decrypt it in
 // place. table is that of the whole chunk, and has not been verified.
-type OpenFunc func(table protocol.BlockChecksums, start int, content []byte) error
+type OpenFunc func(table protocol.BlockChecksums, start int, content *buffer.Buffer) error
 
 // NewChecksumVerifier returns the OpenFunc that verifies against the checksum of chunk, and decrypts nothing.
 func NewChecksumVerifier(chunk *protocol.Chunk) OpenFunc {
-	return func(table protocol.BlockChecksums, start int, content []byte) error {
-		return protocol.VerifyBlocks(chunk.Checksum, table, start/protocol.BlockBytes, content)
+	return func(table protocol.BlockChecksums, start int, content *buffer.Buffer) error {
+		return protocol.VerifyBlocks(chunk.Checksum, table, start/protocol.BlockBytes, content.Bytes())
 	}
 }
 
@@ -97,7 +97,7 @@ func DecodeChunk(
 	chunk *protocol.Chunk, fragments [][]byte, open OpenFunc,
 ) (*buffer.Buffer, protocol.BlockChecksums, error) {
 	content := buffer.Get(int(chunk.Size))
-	table, firstErr := decodeInto(content.Bytes(), chunk.Stripe, fragments, open)
+	table, firstErr := decodeInto(content, chunk.Stripe, fragments, open)
 	for index, err := 0, firstErr; err != nil; index++ {
 		if index == len(fragments) {
 			content.Release()
@@ -105,7 +105,7 @@ func DecodeChunk(
 		}
 		if others := slices.Clone(fragments); others[index] != nil {
 			others[index] = nil
-			table, err = decodeInto(content.Bytes(), chunk.Stripe, others, open)
+			table, err = decodeInto(content, chunk.Stripe, others, open)
 		}
 	}
 	return content, slices.Clone(table), nil
@@ -113,16 +113,16 @@ func DecodeChunk(
 
 // decodeInto returns a table that refers to one of fragments.
 func decodeInto(
-	content []byte, shape protocol.Shape, fragments [][]byte, open OpenFunc,
+	content *buffer.Buffer, shape protocol.Shape, fragments [][]byte, open OpenFunc,
 ) (table protocol.BlockChecksums, _ error) {
 	code := getCode(shape)
-	shardBytes, shards := code.ComputeShardBytes(len(content)), make([][]byte, len(fragments))
+	shardBytes, shards := code.ComputeShardBytes(content.Len()), make([][]byte, len(fragments))
 	for index, fragment := range fragments {
 		if len(fragment) > shardBytes {
 			shards[index], table = fragment[:shardBytes], fragment[shardBytes:]
 		}
 	}
-	if err := code.Decode(content, shards); err != nil {
+	if err := code.Decode(content.Bytes(), shards); err != nil {
 		return nil, err
 	}
 	return table, open(table, 0, content)
@@ -134,7 +134,7 @@ func VerifyFragments(chunk *protocol.Chunk, fragments [][]byte) (checksums []uin
 	content, sources := buffer.Get(int(chunk.Size)), slices.Clone(fragments)
 	defer content.Release()
 	clear(sources[:chunk.Stripe.ParityCount])
-	table, err := decodeInto(content.Bytes(), chunk.Stripe, sources, NewChecksumVerifier(chunk))
+	table, err := decodeInto(content, chunk.Stripe, sources, NewChecksumVerifier(chunk))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrUndecodable, err.Error())
 	}

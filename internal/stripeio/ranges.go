@@ -70,7 +70,7 @@ func (s *Stripe) readOverlappedShards(ctx context.Context, start, end int) *buff
 		}
 	}
 	table := replies[tablePieceIndex].Payload.Bytes()[shardBytes-pieces[tablePieceIndex].start:]
-	if s.getOpenFunc()(table, start, content.Bytes()) != nil {
+	if s.getOpenFunc()(table, start, content) != nil {
 		content.Release()
 		return nil
 	}

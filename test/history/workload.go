@@ -53,6 +53,9 @@ type Workload struct {
 	// the bucket's keys must then start with Prefix.
 	UsesVersions bool
 
+	// MinContentBytes is added to the size of every second small object.
+	MinContentBytes int64
+
 	usesExpiry bool
 
 	workerCount, hotKeyUseCount, coldKeyCount, expiringKeyCount atomic.Uint64
@@ -198,6 +201,9 @@ func (w worker) newWrite(key string) Write {
 
 // drawContent adds a roughly log-uniform size, which may be 0, to minBytes.
 func (w worker) drawContent(minBytes int64) Content {
+	if w.MinContentBytes > 0 && w.random.IntN(2) == 0 {
+		minBytes += w.MinContentBytes
+	}
 	return Content{Seed: w.random.Uint64(), Size: minBytes + w.random.Int64N(4<<w.random.IntN(maxSmallSizeBits-1))}
 }
 

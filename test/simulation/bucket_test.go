@@ -20,6 +20,8 @@ type bucketFeatures struct {
 	UsesVersions bool
 	UsesExpiry   bool
 	UsesFeed     bool
+	// UsesStripes converts every version of sufficient size after 1 s. Only TestStripesDuringRandomFaults sets it.
+	UsesStripes bool
 }
 
 // selectBucketFeatures has coprime periods, so that every combination occurs, with and without gateways.
@@ -46,6 +48,11 @@ func (s *simulation) createBucket() error {
 				return err
 			}
 			s.hasExpiryRules = true
+		}
+		if s.UsesStripes {
+			if err := s.addTransitionRule(ctx); err != nil {
+				return err
+			}
 		}
 		return s.workload.createAccessKey(ctx, checkingClient)
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 	"github.com/zalvora/zalstore/test/history"
 )
@@ -50,6 +51,9 @@ func newWorkload(c *cluster, recorder *history.Recorder, random generator) *work
 		Recorder: recorder, Seed: random.Uint64(), ThinkTime: c.ThinkTime, LargeWriteInterval: c.LargeWriteInterval,
 		UsesVersions: c.UsesVersions,
 	}, s3Transport: newS3Transport(c.fabric)}
+	if c.UsesStripes {
+		w.requests.MinContentBytes = protocol.MinStripedChunkBytes
+	}
 	c.fabric.SetDelay(s3HostName, rpctest.AnyHost, c.MaxNetworkDelay/2)
 	for index := range c.ClientCount {
 		host := &clientHost{name: formatName("client", index+1)}

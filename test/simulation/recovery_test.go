@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,11 @@ func (s *simulation) checkRecovery() error {
 		return fmt.Errorf("repair: %w", err)
 	}
 	s.logger.Info("repair has finished")
+	if s.UsesStripes {
+		if err := s.checkStripes(); err != nil {
+			return fmt.Errorf("stripes: %w", err)
+		}
+	}
 	return s.checkBucket(checkingClient)
 }
 
@@ -135,8 +141,9 @@ func (s *simulation) listExpectedReplicas(
 			volumeIDs = append(volumeIDs, replica.VolumeId)
 			expected[replica.VolumeId] = append(expected[replica.VolumeId], replica.TransactionId)
 		}
-		if slices.Sort(volumeIDs); len(slices.Compact(volumeIDs)) != protocol.ReplicaCount {
-			s.reportViolation("%v is not on %d distinct volumes: %v", owner, protocol.ReplicaCount, chunk)
+		expectedCount := cmp.Or(int(chunk.Stripe.GetDataCount()+chunk.Stripe.GetParityCount()), protocol.ReplicaCount)
+		if slices.Sort(volumeIDs); len(slices.Compact(volumeIDs)) != expectedCount {
+			s.reportViolation("%v is not on %d distinct volumes: %v", owner, expectedCount, chunk)
 		}
 		return nil
 	})

@@ -36,6 +36,7 @@ func (r *Reader) CountUndecodableStripes() uint64 {
 func (r *Reader) readStripe(
 	ctx context.Context, blocks BlockRange, silenceTimeout time.Duration,
 ) (*buffer.Buffer, error) {
+	blocks.GroupMember.Leave() // The read may wait for memory before its first request.
 	size, startTime := blocks.End-blocks.Start, time.Now()
 	progress := readProgress{fastReadCount: r.allReads.fastReadCount.Load()}
 	var pausedTime time.Duration
@@ -48,7 +49,7 @@ func (r *Reader) readStripe(
 			}
 			return peer.WithDirectWrite(), clusterID, err
 		},
-		Open: func(table protocol.BlockChecksums, start int, content []byte) error {
+		Open: func(table protocol.BlockChecksums, start int, content *buffer.Buffer) error {
 			return openBlocks(BlockRange{Chunk: blocks.Chunk, DataKey: blocks.DataKey, Start: start}, table, content)
 		},
 		Configure: func(call *stripeio.Call) {

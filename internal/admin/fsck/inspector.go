@@ -129,7 +129,10 @@ func (i *inspector) newReports(ctx context.Context, entries []*protocol.Inventor
 			if err != nil {
 				return nil, err
 			}
-			described := ChunkReport{Size: chunk.Size, Replicas: replicas, layout: chunk.GetLayout()}
+			described := ChunkReport{Size: chunk.Size, Replicas: replicas, layout: chunk.GetLayout(), chunk: chunk}
+			if chunk.Stripe != nil {
+				described.Stripe = described.layout.String()
+			}
 			if chunk != entry.CompletionRecord {
 				report.Chunks = append(report.Chunks, described)
 			} else {
@@ -158,7 +161,7 @@ func (i *inspector) newReplicaReports(
 		}
 		reports[index] = &ReplicaReport{
 			VolumeID: volume.ID, VolumeName: volume.Name, Address: volume.Address, FailureDomain: volume.FailureDomain,
-			volume: volume, transactionID: replica.TransactionId, owner: owner, size: chunk.Size,
+			volume: volume, transactionID: replica.TransactionId, owner: owner, size: chunk.EstimateShardBytes(),
 		}
 	}
 	return reports, nil
@@ -170,6 +173,9 @@ func (i *inspector) checkReplicas(ctx context.Context, reports []*ObjectReport) 
 	// An index also calls a replica damaged whose last read failed, so only a new read proves a loss.
 	appearsLost := func(chunk ChunkReport) bool { return chunk.getAvailability() == AvailabilityLost }
 	checkGroups(ctx, groupReplicasByVolume(reports, appearsLost), true)
+	if i.isDeep {
+		verifyStripes(ctx, reports)
+	}
 	for _, report := range reports {
 		report.summarizeHealth(i.isRetaining.Load())
 	}

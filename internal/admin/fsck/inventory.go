@@ -18,6 +18,7 @@ func (i *inspector) listEntries(
 ) error {
 	request := &protocol.ListInventoryRequest{
 		Bucket: prefix.Bucket, Prefix: prefix.KeyPrefix, MaxEntryBytes: maxEntryBytes,
+		SupportedVersion: protocol.SupportedClusterVersion,
 	}
 	for {
 		page, err := callCoordinator(ctx, i.admin, protocol.MethodListInventory, request)
@@ -50,7 +51,9 @@ func (i *inspector) getEntries(ctx context.Context, owners []*protocol.Owner) ([
 	var entries []*protocol.InventoryEntry
 	for len(entries) < len(owners) {
 		batch := owners[len(entries):min(len(owners), len(entries)+protocol.MaxListEntries)]
-		request := &protocol.GetInventoryRequest{Owners: batch, MaxEntryBytes: maxEntryBytes}
+		request := &protocol.GetInventoryRequest{
+			Owners: batch, MaxEntryBytes: maxEntryBytes, SupportedVersion: protocol.SupportedClusterVersion,
+		}
 		page, err := callCoordinator(ctx, i.admin, protocol.MethodGetInventory, request)
 		if err != nil {
 			return nil, err

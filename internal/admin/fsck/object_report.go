@@ -55,7 +55,7 @@ type ObjectReport struct {
 	Modified time.Time         `json:"modified"`
 	Headers  map[string]string `json:"headers"`
 	Version
-	// IsHealthy means that every chunk has intact replicas on 3 volumes, and no SharedDomain.
+	// IsHealthy means that every chunk has all of its replicas or fragments, and no SharedDomain or StripeError.
 	IsHealthy bool `json:"healthy"`
 	// Availability is that of the worst chunk.
 	Availability Availability  `json:"availability"`
@@ -86,12 +86,18 @@ func (v Version) formatVersion() string {
 
 // ChunkReport describes one chunk of an object.
 type ChunkReport struct {
-	Size     uint32           `json:"size"`
-	Replicas []*ReplicaReport `json:"replicas"`
-	// SharedDomain names a failure domain that holds several of the replicas, in a cluster of 3 or more domains.
+	Size uint32 `json:"size"`
+	// Stripe is a shape such as "8+3" if Replicas holds fragments, by index.
+	Stripe string `json:"stripe,omitempty"`
+	// StripeError says why a deep check has not confirmed that intact fragments are the encoding of the chunk.
+	StripeError string           `json:"stripe_error,omitempty"`
+	Replicas    []*ReplicaReport `json:"replicas"`
+	// SharedDomain names a failure domain that holds several of the replicas or too many fragments, in a cluster of 3 or
+	// more domains.
 	SharedDomain string `json:"shared_domain,omitempty"`
 
 	layout protocol.Layout
+	chunk  *protocol.Chunk
 }
 
 // ReplicaReport describes one replica of a chunk.
@@ -165,7 +171,7 @@ func (r *ObjectReport) getChunkAvailability(chunk ChunkReport) Availability {
 func (r *ObjectReport) summarizeHealth(mayBeRetained bool) {
 	r.IsHealthy, r.Availability, r.mayBeRetained = true, AvailabilityReadable, mayBeRetained
 	for _, chunk := range r.listChunks() {
-		r.IsHealthy = r.IsHealthy && !isUnderreplicated(chunk)
+		r.IsHealthy = r.IsHealthy && !isUnderreplicated(chunk) && chunk.StripeError == ""
 	}
 	for _, chunk := range r.listContentChunks() {
 		availability := r.getChunkAvailability(chunk)
@@ -193,9 +199,13 @@ func (r *ObjectReport) FindWriteID() protocol.TransactionID {
 	if r.entry.Chunks[0].Owner.GetUploadId() == 0 {
 		return protocol.TransactionID(r.entry.Object.Version)
 	}
-	return slices.MinFunc(r.listReplicas(), func(a, b *ReplicaReport) int {
+	firstID := slices.MinFunc(r.listReplicas(), func(a, b *ReplicaReport) int {
 		return cmp.Compare(a.transactionID, b.transactionID)
 	}).transactionID
+	for _, chunk := range r.entry.Chunks {
+		firstID = min(firstID, cmp.Or(chunk.Stripe.GetWriteTransactionId(), firstID))
+	}
+	return firstID
 }
 
 // listChunks returns Chunks, followed by any completion record.
@@ -270,6 +280,9 @@ func (r *ObjectReport) WriteText(table io.Writer) {
 		fmt.Fprintf(table, "Header\t%q\n", name+": "+r.Headers[name])
 	}
 	fmt.Fprintf(table, "Healthy\t%t\nContent\t%s\n", r.IsHealthy, r.Availability)
+	if index := slices.IndexFunc(r.Chunks, func(chunk ChunkReport) bool { return chunk.Stripe != "" }); index >= 0 {
+		fmt.Fprintf(table, "Stripes\t%s\n", r.Chunks[index].Stripe)
+	}
 	if len(r.Chunks) > 0 {
 		fmt.Fprintln(table, "\nCHUNK\tBYTES\tVOLUME\tADDRESS\tDOMAIN\tTRANSACTION\tHEALTH")
 	}

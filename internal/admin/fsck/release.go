@@ -33,9 +33,9 @@ func (s *RetainedSummary) CheckRelease(isForced bool) error {
 			"'zalstore fsck' reports, and abort the uploads that it reports",
 			english.Plural(s.UnreadableChunkCount, "chunk", ""))
 	case s.UnderreplicatedKeyCount > 0:
-		return fmt.Errorf("nothing was erased: the retained replicas may be the missing copies of %s with fewer than %d; "+
-			"drain or replace dead volumes, run 'zalstore fsck --repair' and 'zalstore status --wait 1h', "+
-			"and repeat the command",
+		return fmt.Errorf("nothing was erased: the retained replicas may be the missing copies of %s with fewer than %d, "+
+			"or with an incomplete stripe; drain or replace dead volumes, run 'zalstore fsck --repair' and "+
+			"'zalstore status --wait 1h', and repeat the command",
 			english.Plural(s.UnderreplicatedKeyCount, "key", ""), protocol.PutLayout.CountShards())
 	case isForced:
 		return nil

@@ -132,13 +132,19 @@ func (r *Result) addObject(report *ObjectReport) {
 func (r *Result) addChunkProblems(report *ObjectReport, chunkIndex int) {
 	chunk, owner := report.listChunks()[chunkIndex], report.entry.Owner
 	intactCount, earlierCount := chunk.countIntactVolumes(), r.ProblemCount
+	if chunk.StripeError != "" {
+		r.addProblem(Problem{
+			Kind: ProblemUnverifiedStripe, Bucket: owner.Bucket, Key: owner.Key, Version: report.getVersion(),
+			Detail: fmt.Sprintf("chunk %d: %s", chunkIndex, chunk.StripeError),
+		})
+	}
 	if intactCount >= chunk.layout.CountShards() {
 		return
 	}
 	problem := Problem{
 		Kind: ProblemTooFewReplicas, Bucket: owner.Bucket, Key: owner.Key, Version: report.getVersion(),
-		Detail: fmt.Sprintf("chunk %s has %d of %d replicas",
-			report.formatChunkIndex(chunkIndex), intactCount, chunk.layout.CountShards()),
+		Detail: fmt.Sprintf("chunk %s has %d of %d %s",
+			report.formatChunkIndex(chunkIndex), intactCount, chunk.layout.CountShards(), chunk.getShardNoun()),
 	}
 	switch availability := report.getChunkAvailability(chunk); {
 	case availability == AvailabilityReadable:

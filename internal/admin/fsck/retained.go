@@ -25,6 +25,8 @@ type RetainedReplica struct {
 	// Position is empty if the replica is a whole object. Otherwise it is "upload/part/chunk", in fixed-width
 	// hexadecimal, so that the chunks of an upload sort in order.
 	Position string `json:"position"`
+	// Fragment is a text such as "2 of 8+3" if the replica is only the fragment with that index of its chunk.
+	Fragment string `json:"fragment,omitempty"`
 }
 
 // RetentionBounds holds the last retained transaction ID of each volume that retains replicas.
@@ -202,6 +204,9 @@ func (s *retentionScan) visitPage(volume *volumeHandle, page *replicaPage) error
 		}
 		if owner.UploadId != 0 {
 			retained.Position = fmt.Sprintf("%016x/%016x/%04x", owner.UploadId, owner.PartId, owner.ChunkIndex)
+		}
+		if fragment := owner.Fragment; fragment != nil {
+			retained.Fragment = fmt.Sprintf("%d of %d+%d", fragment.Index, fragment.DataCount, fragment.ParityCount)
 		}
 		if replica.resolution == protocol.Resolution_RESOLUTION_DEAD {
 			s.summary.deadIDs[volume.ID].addID(replica.TransactionId)

@@ -14,7 +14,7 @@ func (r *ReplicaReader) FindUploadVersions(ctx context.Context, owners []*protoc
 	for len(versions) < len(owners) {
 		batch := r.selectBatch(owners[len(versions):])
 		// The smallest limit still returns the first chunk.
-		request := &protocol.GetInventoryRequest{MaxEntryBytes: 1}
+		request := &protocol.GetInventoryRequest{MaxEntryBytes: 1, SupportedVersion: protocol.SupportedClusterVersion}
 		for _, owner := range batch {
 			request.Owners = append(request.Owners, &protocol.Owner{Bucket: owner.Bucket, Key: owner.Key})
 			request.UploadIds = append(request.UploadIds, owner.UploadId)

@@ -24,6 +24,8 @@ type RetainedWrite struct {
 	// Owner is nil if no replica has a readable footer.
 	Owner     *protocol.Owner
 	VolumeIDs []protocol.VolumeID
+	// Fragment is that of Owner. If it is set, Size and Checksum describe the fragment, which is no object.
+	Fragment *protocol.Fragment
 	// HasUnreferencedReplica means that no owner row names some of the replicas, or only a row of a copy.
 	HasUnreferencedReplica bool
 }
@@ -144,6 +146,7 @@ func (s *writeStream) describeReplicas(
 		writes[index] = RetainedWrite{
 			TransactionID: id, Size: sizes[id], Checksum: replica.checksum, Owner: replica.GetOwner(),
 			VolumeIDs: []protocol.VolumeID{s.volume.ID}, HasUnreferencedReplica: hasFooter && replica.isUnreferenced(),
+			Fragment: replica.GetOwner().GetFragment(),
 		}
 	}
 	return writes, nil
@@ -180,7 +183,7 @@ func mergePages(streams []*writeStream) (merged []RetainedWrite) {
 		}
 		write := &merged[firstIndex+index]
 		write.Owner, write.VolumeIDs = cmp.Or(write.Owner, replica.Owner), append(write.VolumeIDs, replica.VolumeIDs...)
-		write.Checksum = cmp.Or(write.Checksum, replica.Checksum)
+		write.Checksum, write.Fragment = cmp.Or(write.Checksum, replica.Checksum), write.Owner.GetFragment()
 		write.HasUnreferencedReplica = write.HasUnreferencedReplica || replica.HasUnreferencedReplica
 	}
 	return merged
@@ -197,43 +200,66 @@ func (w RetainedWrite) isSameWrite(other RetainedWrite) bool {
 func (r *ReplicaReader) ReadReplica(ctx context.Context, replicas ...*protocol.Replica) ([]byte, error) {
 	var failures error
 	for _, replica := range replicas {
-		content, err := r.readReplica(ctx, replica)
+		content, table, err := r.readStoredBytes(ctx, replica, false)
+		if err == nil {
+			content, err = r.decryptChunk(ctx, content, table)
+		}
 		if err == nil {
 			return content, nil
 		}
-		failures = errors.Join(failures, fmt.Errorf("read replica %s on volume %d: %w",
-			protocol.FormatTransactionID(replica.TransactionId), replica.VolumeId, err))
+		failures = errors.Join(failures, describeReadFailure(replica, err))
 	}
 	return nil, failures
 }
 
-func (r *ReplicaReader) readReplica(ctx context.Context, replica *protocol.Replica) ([]byte, error) {
+// describeReadFailure returns nil if cause is nil.
+func describeReadFailure(replica *protocol.Replica, cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("read replica %s on volume %d: %w",
+		protocol.FormatTransactionID(replica.TransactionId), replica.VolumeId, cause)
+}
+
+// readStoredBytes returns a payload that its own footer verifies, and the table of that footer.
+func (r *ReplicaReader) readStoredBytes(
+	ctx context.Context, replica *protocol.Replica, isFragment bool,
+) ([]byte, protocol.BlockChecksums, error) {
 	volume, err := r.getVolume(ctx, replica.VolumeId)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if failure := volume.failure.Load(); failure != nil {
-		return nil, *failure
+		return nil, nil, *failure
 	}
 	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	request := &protocol.ReadRequest{
-		ClusterId: volume.clusterID, VolumeId: volume.ID, TransactionId: replica.TransactionId,
+		ClusterId: volume.clusterID, VolumeId: volume.ID, TransactionId: replica.TransactionId, AcceptsFragment: isFragment,
 	}
 	response, payload, err := protocol.MethodRead.CallWithPayload(callContext, volume.peer, request, nil)
 	if err != nil {
 		if callContext.Err() != nil && ctx.Err() == nil {
 			volume.failure.Store(new(fmt.Errorf("volume %s gave no answer within %v", volume.Name, callTimeout)))
 		}
-		return nil, err
+		return nil, nil, err
 	}
 	defer payload.Release()
 	// The volume has verified the block checksums against the record's footer.
-	checksums := protocol.BlockChecksums(response.BlockChecksums)
-	if err := protocol.VerifyBlocks(protocol.ComputeCRC32C(checksums), checksums, 0, payload.Bytes()); err != nil {
-		return nil, err
+	table := protocol.BlockChecksums(response.BlockChecksums)
+	if err := protocol.VerifyBlocks(protocol.ComputeCRC32C(table), table, 0, payload.Bytes()); err != nil {
+		return nil, nil, err
 	}
-	content, seal := slices.Clone(payload.Bytes()), checksums.GetSeal(payload.Len())
+	return slices.Clone(payload.Bytes()), table, nil
+}
+
+// decryptChunk decrypts content in place if table, that of its chunk, has a seal.
+func (r *ReplicaReader) decryptChunk(
+	ctx context.Context,
+	content []byte,
+	table protocol.BlockChecksums,
+) ([]byte, error) {
+	seal := table.GetSeal(len(content))
 	switch key, err := r.keys.FindKey(ctx, seal.GetHeader()); {
 	case err != nil:
 		return nil, err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/admin/health"
 	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/placement"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -47,8 +48,8 @@ type volumeHandle struct {
 type volumeSet struct {
 	admin *operator.Client
 	// handles maps a VolumeID to its *volumeHandle.
-	handles     sync.Map
-	domainCount atomic.Uint32
+	handles sync.Map
+	domains atomic.Pointer[placement.Domains]
 	// isRetaining means that one of them has been seen to retain replicas, or to be about to.
 	isRetaining atomic.Bool
 }
@@ -59,7 +60,7 @@ func (s *volumeSet) listVolumes(ctx context.Context) ([]*volumeHandle, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.domainCount.Store(status.FailureDomainCount)
+	descriptions := make([]*protocol.Volume, len(status.Volumes))
 	handles := make([]*volumeHandle, len(status.Volumes))
 	for index, volume := range status.Volumes {
 		handle := &volumeHandle{
@@ -75,8 +76,9 @@ func (s *volumeSet) listVolumes(ctx context.Context) ([]*volumeHandle, error) {
 		if handle.IsRetaining || handle.IsAhead || handle.IsLive && handle.IsDismissed {
 			s.isRetaining.Store(true)
 		}
-		handles[index] = s.storeHandle(handle)
+		handles[index], descriptions[index] = s.storeHandle(handle), volume.Volume
 	}
+	s.domains.Store(placement.NewDomains(descriptions))
 	return handles, nil
 }
 

@@ -105,6 +105,8 @@ var cellChecks = []Check{
 	{SeverityWarning, describeUnsavedRootKey, "ZalstoreRootKeyNotBackedUp", "Back up the metadata"},
 	{SeverityWarning, describeOverdueBackup, "ZalstoreBackupOverdue", "Back up the metadata"},
 	{SeverityWarning, describeRetention, "ZalstoreReplicasRetained", "Recover writes after a restore"},
+	{SeverityWarning, describePausedConversion, "ZalstoreConversionStalled", "Objects are not converted"},
+	{SeverityWarning, describeFailedConversion, "ZalstoreConversionStalled", "Objects are not converted"},
 	{SeverityWarning, describeSuspendedLifecycles, "ZalstoreLifecyclesSuspended", "Lifecycle rules are suspended"},
 	{SeverityWarning, describeWaitingLifecycles, "ZalstoreNodeDown", "Cold start"},
 }

@@ -32,24 +32,32 @@ func describeChunks(count uint64, condition string) string {
 }
 
 func describeUnreadableChunks(r *Report) string {
-	return describeChunks(r.Repair.Chunks.UnreadableCount, "no readable replica")
+	return describeChunks(
+		r.Repair.Chunks.UnreadableCount,
+		r.addStripeCondition("no readable replica", "too few fragments"),
+	)
 }
 
 func describeSingleReplicas(r *Report) string {
-	return describeChunks(r.Repair.Chunks.OneReadableCount, "only 1 readable replica")
+	return describeChunks(r.Repair.Chunks.OneReadableCount,
+		r.addStripeCondition("only 1 readable replica", "no fragment to spare"))
 }
 
 func describeUnderReplication(r *Report) string {
 	chunks := r.Repair.Chunks
 	count := r.Repair.UnderReplicatedCount - chunks.OneReadableCount - chunks.UnreadableCount
 	if !chunks.IsComplete {
-		return describeChunks(count, "at most 2 readable replicas (still counting)")
+		return describeChunks(
+			count,
+			r.addStripeCondition("at most 2 readable replicas", "a missing fragment")+" (still counting)",
+		)
 	}
-	return describeChunks(count, "2 readable replicas")
+	return describeChunks(count, r.addStripeCondition("2 readable replicas", "a missing fragment"))
 }
 
 func describeSharedDomains(r *Report) string {
-	return describeChunks(r.Repair.SharedDomainCount, "several replicas in one failure domain")
+	return describeChunks(r.Repair.SharedDomainCount,
+		r.addStripeCondition("several replicas in one failure domain", "too many fragments in one"))
 }
 
 func describeDomainRecount(r *Report) string {

@@ -25,6 +25,7 @@ type Report struct {
 	InDoubtCount uint64              `json:"in_doubt_count"`
 	Usage        Usage               `json:"usage"`
 	Repair       RepairReport        `json:"repair"`
+	Stripes      StripesReport       `json:"stripes"`
 	Coordinators []CoordinatorReport `json:"coordinators"`
 	Volumes      []VolumeReport      `json:"volumes"`
 	Gateways     []GatewayReport     `json:"gateways"`
@@ -207,6 +208,7 @@ func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) 
 		PutRefusal:           status.PutRefusal,
 		Space:                newSpaceReport(status.Space),
 		Encryption:           NewEncryptionReport(status.Encryption),
+		Stripes:              newStripesReport(status.Stripes),
 		SuspendedLifecycles:  status.SuspendedLifecycles,
 		UncheckedVolumes:     status.UncheckedVolumes,
 		Repair: RepairReport{

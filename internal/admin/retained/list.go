@@ -22,7 +22,8 @@ const (
 	StateRecovered State = "recovered"
 	// StateUnproven is an upload of which nothing says which parts it has.
 	StateUnproven State = "unproven"
-	// StateIncomplete is an upload whose retained chunks are not the content that was completed.
+	// StateIncomplete is an upload whose retained chunks are not the content that was completed, or a write of which
+	// too few fragments remain.
 	StateIncomplete State = "incomplete"
 	// StateUnreadable is a write with a chunk that no volume could read. Another run may succeed.
 	StateUnreadable State = "unreadable"

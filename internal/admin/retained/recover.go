@@ -11,12 +11,12 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/fsck"
 	"github.com/zalvora/zalstore/internal/admin/health"
-	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // Summary counts the entries of Recover.
@@ -74,10 +74,15 @@ type recovery struct {
 	// uploadKeys holds the keys of uploads.
 	uploadKeys map[objectName]bool
 
-	// mutex guards summary, and serializes the callbacks.
+	// fragmentGroups belongs to the scan. It holds the objects of one chunk whose fragments have not yet sufficed.
+	fragmentGroups map[fragmentGroupID]*fragmentGroup
+
+	// mutex guards summary and reportedKeys, and serializes the callbacks.
 	mutex   sync.Mutex
 	summary Summary
-	visit   func(Entry) error
+	// reportedKeys holds a hash of the Entry.RecoveredKey of each line so far.
+	reportedKeys map[xxh3.Uint128]bool
+	visit        func(Entry) error
 }
 
 // Recover copies every retained write that is provably a whole object into the recovery bucket, unless its key already
@@ -88,6 +93,7 @@ func (c Cluster) Recover(ctx context.Context, expected []Entry, visit func(Entry
 	r := &recovery{
 		Cluster: c, reader: fsck.NewReplicaReader(c.Admin), visit: visit,
 		expectedETags: map[objectName][]string{}, uploads: map[uploadName]*upload{}, uploadKeys: map[objectName]bool{},
+		fragmentGroups: map[fragmentGroupID]*fragmentGroup{}, reportedKeys: map[xxh3.Uint128]bool{},
 	}
 	r.reader.Cells = c.Cells
 	for _, entry := range expected {
@@ -100,8 +106,14 @@ func (c Cluster) Recover(ctx context.Context, expected []Entry, visit func(Entry
 		if err := r.collectUploadChunks(ctx, writes); err != nil {
 			return err
 		}
-		return r.recoverSingleChunks(ctx, writes)
+		if err := r.recoverSingleChunks(ctx, writes); err != nil {
+			return err
+		}
+		return r.collectFragments(ctx, writes)
 	})
+	if err == nil {
+		err = r.recoverRemainingFragments(ctx)
+	}
 	if err == nil {
 		err = visitConcurrently(ctx, maps.Values(r.uploads), r.recoverUpload)
 	}
@@ -147,21 +159,19 @@ func (r *recovery) prepareBucket(ctx context.Context) (err error) {
 	return err
 }
 
-func listReplicas(writes ...fsck.RetainedWrite) (replicas []*protocol.Replica) {
-	for _, write := range writes {
-		for _, volumeID := range write.VolumeIDs {
-			replicas = append(replicas, &protocol.Replica{VolumeId: volumeID, TransactionId: write.TransactionID})
-		}
-	}
-	return replicas
+func newSources(writes ...fsck.RetainedWrite) *fsck.ChunkSources {
+	return new(fsck.ChunkSources).AddWrites(writes...)
 }
 
-func (r *recovery) readChunk(ctx context.Context, replicas []*protocol.Replica) ([]byte, error) {
-	content, err := r.reader.ReadReplica(ctx, replicas...)
-	if err != nil && ctx.Err() == nil {
+func (r *recovery) readChunk(ctx context.Context, sources *fsck.ChunkSources) ([]byte, error) {
+	switch content, err := r.reader.ReadChunk(ctx, sources); {
+	case err == nil || ctx.Err() != nil:
+		return content, err
+	case errors.Is(err, fsck.ErrTooFewFragments):
+		return nil, unrecoverableError{StateIncomplete, err}
+	default:
 		return nil, unrecoverableError{StateUnreadable, err}
 	}
-	return content, err
 }
 
 func (r *recovery) reportCopy(entry Entry, destination objectName, l layout, isNew bool) error {
@@ -171,6 +181,7 @@ func (r *recovery) reportCopy(entry Entry, destination objectName, l layout, isN
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.reportedKeys[xxh3.HashString128(destination.key)] = true
 	r.summary.RecoveredCount++
 	r.summary.RecoveredBytes += uint64(entry.Size)
 	if isNew {

@@ -30,10 +30,10 @@ func (r *recovery) recoverSingleChunks(ctx context.Context, writes []fsck.Retain
 				newUnrecoverableError(StateUnreadable, "the key is unknown: the footer is unreadable on volumes %v",
 					write.VolumeIDs))
 		}
-		if write.Owner.UploadId != 0 || !write.HasUnreferencedReplica {
+		if write.Owner.UploadId != 0 || write.Fragment != nil || !write.HasUnreferencedReplica {
 			return nil
 		}
-		c := r.newSingleChunkCandidate(write)
+		c := r.newSingleChunkCandidate(write, newSources(write))
 		if err := r.recoverObject(ctx, c); !errors.Is(err, errAmbiguousWrite) {
 			return err
 		}
@@ -56,7 +56,7 @@ func (r *recovery) recoverSingleChunks(ctx context.Context, writes []fsck.Retain
 	})
 }
 
-func (r *recovery) newSingleChunkCandidate(write fsck.RetainedWrite) candidate {
+func (r *recovery) newSingleChunkCandidate(write fsck.RetainedWrite, sources *fsck.ChunkSources) candidate {
 	// The copy of an old version must not look newer than the versions that followed it.
 	id, isCopy := schema.ParseVersionID(write.Owner.VersionId)
 	id.TransactionID = cmp.Or(id.TransactionID, write.TransactionID)
@@ -67,7 +67,7 @@ func (r *recovery) newSingleChunkCandidate(write fsck.RetainedWrite) candidate {
 		writeID: id.TransactionID, versionID: id.String(), mayBeRepairCopy: !isCopy && len(write.VolumeIDs) == 1,
 		keySuffix: fmt.Sprintf("%s-%08x", protocol.FormatTransactionID(write.TransactionID), write.Checksum),
 		open: func(ctx context.Context) (layout, io.Reader, error) {
-			content, err := r.readChunk(ctx, listReplicas(write))
+			content, err := r.readChunk(ctx, sources)
 			digest := md5.Sum(content)
 			part := client.Part{Size: int64(len(content)), ETag: protocol.FormatETag(digest[:], 0)}
 			return layout{parts: []client.Part{part}}, bytes.NewReader(content), err

@@ -35,8 +35,8 @@ type upload struct {
 // proof lists the content of an object.
 type proof struct {
 	layout
-	// chunks holds the replicas of each chunk, in the order of the content.
-	chunks [][]*protocol.Replica
+	// chunks holds the replicas and fragments of each chunk, in the order of the content.
+	chunks []*fsck.ChunkSources
 }
 
 // collectUploadChunks keeps every chunk of an upload, unless a version of its key names all of its replicas.
@@ -71,7 +71,7 @@ func (r *recovery) collectUploadChunks(ctx context.Context, writes []fsck.Retain
 		u.parts[owner.PartId][owner.ChunkIndex] = append(u.parts[owner.PartId][owner.ChunkIndex], write)
 		// Further writes of a chunk are copies, which say nothing about the age of the upload.
 		if u.version = versions[index]; len(u.parts[owner.PartId][owner.ChunkIndex]) == 1 {
-			u.lastTransactionID = write.TransactionID
+			u.lastTransactionID = max(u.lastTransactionID, cmp.Or(write.Fragment.GetWriteTransactionId(), write.TransactionID))
 		}
 	}
 	return nil
@@ -145,14 +145,13 @@ func (r *recovery) proveByMetadata(ctx context.Context, u *upload) (*proof, erro
 	}
 	p := &proof{layout: getLayout(object)}
 	for _, chunk := range chunks {
-		copies := listReplicas(u.parts[chunk.Owner.PartId][chunk.Owner.ChunkIndex]...)
-		p.chunks = append(p.chunks, append(copies, chunk.Replicas...))
+		p.chunks = append(p.chunks, newSources(u.parts[chunk.Owner.PartId][chunk.Owner.ChunkIndex]...).AddChunk(chunk))
 	}
 	return p, nil
 }
 
 func (r *recovery) proveByRecord(ctx context.Context, u *upload, writes []fsck.RetainedWrite) (*proof, error) {
-	payload, err := r.readChunk(ctx, listReplicas(writes...))
+	payload, err := r.readChunk(ctx, newSources(writes...))
 	if err != nil {
 		return nil, err
 	}
@@ -183,7 +182,7 @@ func (r *recovery) proveByRecord(ctx context.Context, u *upload, writes []fsck.R
 // that an open upload names, whose volumes need not retain them.
 func (r *recovery) listPartChunks(
 	ctx context.Context, u *upload, partID uint64,
-) (chunks [][]*protocol.Replica, size int64, err error) {
+) (chunks []*fsck.ChunkSources, size int64, err error) {
 	var named []*protocol.Chunk
 	// The parts of a completed upload would also prove the record of a completion that failed.
 	if u.version == nil {
@@ -197,13 +196,13 @@ func (r *recovery) listPartChunks(
 		writes, chunk := u.parts[partID][index], namedByIndex[index]
 		switch {
 		case len(writes) > 0:
-			size += int64(writes[0].Size)
+			size += int64(writes[0].GetChunkSize())
 		case chunk != nil:
 			size += int64(chunk.Size)
 		default:
 			return chunks, size, err
 		}
-		chunks = append(chunks, append(listReplicas(writes...), chunk.GetReplicas()...))
+		chunks = append(chunks, newSources(writes...).AddChunk(chunk))
 	}
 }
 
@@ -243,13 +242,13 @@ func (r *recovery) proveByETag(ctx context.Context, u *upload) (*proof, error) {
 
 // chunkReader concatenates chunks, and holds one at a time.
 type chunkReader struct {
-	read    func([]*protocol.Replica) ([]byte, error)
-	chunks  [][]*protocol.Replica
+	read    func(*fsck.ChunkSources) ([]byte, error)
+	chunks  []*fsck.ChunkSources
 	content []byte
 }
 
-func (r *recovery) newChunkReader(ctx context.Context, chunks [][]*protocol.Replica) io.Reader {
-	read := func(replicas []*protocol.Replica) ([]byte, error) { return r.readChunk(ctx, replicas) }
+func (r *recovery) newChunkReader(ctx context.Context, chunks []*fsck.ChunkSources) io.Reader {
+	read := func(sources *fsck.ChunkSources) ([]byte, error) { return r.readChunk(ctx, sources) }
 	return &chunkReader{read: read, chunks: chunks}
 }
 

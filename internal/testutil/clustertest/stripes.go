@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
@@ -11,15 +12,30 @@ import (
 	"github.com/zalvora/zalstore/internal/routing"
 )
 
-// SetTransitionRule replaces the lifecycle rules of bucket by one that converts every version of at least
-// protocol.MinStripedChunkBytes at an age of 1 s.
+// SetTransitionRule is AddTransitionRule for this cluster.
 func (c *Cluster) SetTransitionRule(ctx context.Context, bucket string) error {
 	admin := c.NewOperator()
 	defer admin.Close()
+	return AddTransitionRule(ctx, admin, bucket)
+}
+
+// AddTransitionRule gives bucket a lifecycle rule that converts every version of at least
+// protocol.MinStripedChunkBytes at an age of 1 s, unless it has that rule.
+func AddTransitionRule(ctx context.Context, admin *operator.Client, bucket string) error {
 	logTime, err := admin.Router.GetLogTime(ctx)
 	if err != nil {
 		return err
 	}
+	stored, err := routing.CallAny(
+		ctx,
+		admin.Router,
+		protocol.MethodGetLifecycle,
+		&protocol.GetLifecycleRequest{Bucket: bucket},
+	)
+	if err != nil {
+		return err
+	}
+	rules := slices.DeleteFunc(stored.Rules, (*protocol.LifecycleRule).HasTransition)
 	transition := &protocol.Transition{AgeSeconds: 1}
 	rule := &protocol.LifecycleRule{
 		Id:                   "stripes",
@@ -33,7 +49,7 @@ func (c *Cluster) SetTransitionRule(ctx context.Context, bucket string) error {
 			DeadlineLogTime: logTime + protocol.BaseRequestTimeout.Milliseconds(),
 		},
 		Operation: &protocol.Mutation_SetLifecycle{SetLifecycle: &protocol.SetLifecycle{
-			Bucket: bucket, Lifecycle: &protocol.Lifecycle{Rules: []*protocol.LifecycleRule{rule}},
+			Bucket: bucket, Lifecycle: &protocol.Lifecycle{Rules: append(rules, rule)},
 		}},
 	})
 	return proposer.RequireSuccess(outcome, err)
