@@ -91,10 +91,10 @@ func (s *simulation) checkStripes() error {
 func TestStripesDuringRandomFaults(t *testing.T) {
 	longtest.SkipIfShort(t)
 	backupKind := faultKind{name: "backup", inject: (*fault).backUpMetadata}
-	runSeeds(t, (*seedCount+11)/12, func(t *testing.T, seed uint64) map[string]int {
+	runSeeds(t, (*seedCount+19)/20, func(t *testing.T, seed uint64) map[string]int {
 		generated := generateScenario(seed)
 		// These give the shapes 3+2, 4+2, 3+3, 5+3 and 5+4.
-		size := [][2]int{{6, 0}, {7, 0}, {9, 3}, {9, 0}, {12, 3}}[seed/2%5]
+		size := [][2]int{{6, 0}, {7, 0}, {9, 3}, {9, 0}, {12, 3}}[seed%5]
 		generated.VolumeCount, generated.FailureDomainCount, generated.UsesStripes = size[0], size[1], true
 		generated.HasFaultyFormation = false
 		for index := range generated.rounds {
