@@ -145,13 +145,6 @@ groups:
         annotations:
           summary: Objects that are due for STANDARD_IA are not being converted, so their space does not return.
           action: Run 'zalstore status', which names the cause.
-      - alert: ZalstoreStripeInconsistent
-        expr: sum(increase(zalstore_client_inconsistent_stripes_total[1h])) > 0
-        for: 0m
-        labels: {severity: critical}
-        annotations:
-          summary: Fragments that match their checksums did not decode to their chunk.
-          action: Find the key in the gateway's log, run 'zalstore fsck --deep', and copy the key onto itself.
       - alert: ZalstoreLifecyclesSuspended
         expr: max by (cell) (zalstore_lifecycles_suspended) > 0
         for: 1h
@@ -325,6 +318,13 @@ groups:
         annotations:
           summary: More than 0.1% of S3 requests fail with a server error.
           action: SlowDown means overload. For other codes, read 'zalstore status' and the gateways' logs.
+      - alert: ZalstoreStripeInconsistent
+        expr: sum(increase(zalstore_client_inconsistent_stripes_total[1h])) > 0
+        for: 0m
+        labels: {severity: critical}
+        annotations:
+          summary: Fragments that match their checksums did not decode to their chunk.
+          action: Find the key in the gateway's log, run 'zalstore fsck --deep', and copy the key onto itself.
       # The gateways' durations include their clients' transfers, so a video or a slow phone would trigger them.
       - alert: ZalstoreRequestsSlow
         expr: >-
