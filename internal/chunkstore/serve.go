@@ -15,8 +15,11 @@ func (s *Store) Read(request *protocol.ReadRequest) (*buffer.Buffer, protocol.Bl
 	return s.readBlocks(request, readCached)
 }
 
-// TryRead is Read that never waits for the disk. It returns nil unless the replica is small or requested in a piece
-// that the read cache holds, and is in memory. Read then gives the answer or the error.
+// maxInlineRangeBytes bounds the part of a large payload that TryRead copies.
+const maxInlineRangeBytes = 2 * protocol.BlockBytes
+
+// TryRead is Read that never waits for the disk. It returns nil unless the blocks are in memory, and are either few or
+// an entry of the read cache. Read then gives the answer or the error.
 func (s *Store) TryRead(request *protocol.ReadRequest) (*buffer.Buffer, protocol.BlockChecksums) {
 	if request.IsUncached {
 		return nil, nil
@@ -80,7 +83,7 @@ func (s *Store) loadBlocks(
 	}
 	record := loadedRecord{footer: cached.footer}
 	switch {
-	case entry.PayloadBytes > maxSmallPayloadBytes && mode == readResident:
+	case entry.PayloadBytes > maxSmallPayloadBytes && mode == readResident && (isCacheable || size > maxInlineRangeBytes):
 		return loadedRecord{}, errNotResident
 	case entry.PayloadBytes <= maxSmallPayloadBytes, cached.payload == nil && !isCacheable && !request.IsCiphertext:
 		return source.readRecord(entry, selection, mode)
@@ -95,7 +98,7 @@ func (s *Store) loadBlocks(
 		}
 	default:
 		record.payload = getBuffer(size)
-		record.footer, err = source.readPayloadRange(entry, selection.start, record.payload.Bytes())
+		record.footer, err = source.readPayloadRange(entry, selection.start, record.payload.Bytes(), mode)
 	}
 	if err != nil {
 		record.payload.Release()
@@ -113,7 +116,7 @@ func (g *segment) readPayloadDirectly(entry index.Entry, payloadOffset int64, de
 		if readBytes, err := g.file.ReadUncached(start, destination); readBytes < len(destination) {
 			return footer{}, g.newShortReadError(start, err)
 		}
-		return g.readFooter(entry)
+		return g.readFooter(entry, readCached)
 	}
 	tail := buffer.Get(int(roundUpToPage(entry.GetEndOffset() - start - pageBytes)))
 	defer tail.Release()
@@ -126,27 +129,35 @@ func (g *segment) readPayloadDirectly(entry index.Entry, payloadOffset int64, de
 }
 
 // readFooter avoids a blocking system call if the page cache has the footer, as it does after a replica's first range.
-func (g *segment) readFooter(entry index.Entry) (footer, error) {
+func (g *segment) readFooter(entry index.Entry, mode readMode) (footer, error) {
 	record, err := g.readRecord(entry, noPayload, readResident)
-	if err != nil {
-		record, err = g.readRecord(entry, noPayload, readCached)
+	if err != nil && mode != readResident {
+		record, err = g.readRecord(entry, noPayload, mode)
 	}
 	record.payload.Release()
 	return record.footer, err
 }
 
 // readPayloadRange fills destination from payloadOffset on, with as many disk reads as readRecord makes.
-func (g *segment) readPayloadRange(entry index.Entry, payloadOffset int64, destination []byte) (footer, error) {
-	start, selection := int64(entry.Offset)+payloadOffset, noPayload
-	if start+int64(len(destination)) == entry.GetFooterOffset() {
-		selection.start = payloadOffset
-	} else if readBytes, err := g.file.ReadAt(destination, start); readBytes < len(destination) {
-		return footer{}, g.newShortReadError(start, err)
+func (g *segment) readPayloadRange(
+	entry index.Entry, payloadOffset int64, destination []byte, mode readMode,
+) (footer, error) {
+	switch start := int64(entry.Offset) + payloadOffset; {
+	// The runtime cannot interrupt a resident read, so a long one would delay the garbage collector.
+	case len(destination) <= protocol.StreamUnitBytes && g.resident.TryRead(destination, start):
+	case mode == readResident:
+		return footer{}, errNotResident
+	case start+int64(len(destination)) == entry.GetFooterOffset():
+		record, err := g.readRecord(entry, extent{start: payloadOffset, end: wholePayload.end}, mode)
+		copy(destination, record.payload.Bytes())
+		record.payload.Release()
+		return record.footer, err
+	default:
+		if readBytes, err := g.file.ReadAt(destination, start); readBytes < len(destination) {
+			return footer{}, g.newShortReadError(start, err)
+		}
 	}
-	record, err := g.readRecord(entry, selection, readCached)
-	copy(destination, record.payload.Bytes())
-	record.payload.Release()
-	return record.footer, err
+	return g.readFooter(entry, mode)
 }
 
 // isEncrypted reports whether a seal follows the block checksums.

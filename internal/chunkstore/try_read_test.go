@@ -40,10 +40,20 @@ func TestTryReadNeverReadsTheDisk(t *testing.T) {
 }
 
 func TestTryReadOfARealDiskAgreesWithRead(t *testing.T) {
-	const size = 4000
+	t.Run("small replica", func(t *testing.T) {
+		requireTryReadAgreesWithRead(t, 4000, &protocol.ReadRequest{TransactionId: 1})
+	})
+	for name, firstBlock := range map[string]uint32{"inner blocks": 1, "last block": 5} {
+		t.Run(name, func(t *testing.T) {
+			requireTryReadAgreesWithRead(t, 5*protocol.BlockBytes+7,
+				&protocol.ReadRequest{TransactionId: 1, FirstBlock: firstBlock, BlockCount: 2, IsCiphertext: true})
+		})
+	}
+}
+
+func requireTryReadAgreesWithRead(t *testing.T, size int, request *protocol.ReadRequest) {
 	store := openStoreWithOptions(t, Options{FS: disk.OS, Directory: t.TempDir()})
 	store.mustStage(1, size)
-	request := &protocol.ReadRequest{TransactionId: 1}
 	expected, expectedChecksums, err := store.Read(request)
 	require.NoError(t, err)
 	defer expected.Release()
