@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -449,4 +450,37 @@ func TestJournalIsDiscardedWithItsMove(t *testing.T) {
 	}
 	require.Zero(t, f.countRows()["journal"])
 	require.Zero(t, f.computeDifference())
+}
+
+func TestRowsOfALargeKeySpanSeveralPages(t *testing.T) {
+	f := newFixture(t, testLimits)
+	f.mustSucceed(f.mutate(&protocol.Mutation{Operation: &protocol.Mutation_SetBucketVersioning{
+		SetBucketVersioning: &protocol.SetBucketVersioning{
+			Bucket: testBucket, Versioning: protocol.Versioning_VERSIONING_ENABLED,
+		},
+	}}))
+	const versionCount, headerBytes = 700, 8000
+	keys := slices.Concat([]string{"a"}, slices.Repeat([]string{"b"}, versionCount), []string{"c"})
+	f.mutateAll(keys, func(key string) *protocol.Mutation {
+		put := newPutEmpty(key)
+		put.GetPutEmptyObject().Headers = []*protocol.Header{{Name: "x", Value: strings.Repeat("v", headerBytes)}}
+		return put
+	})
+	var items []*protocol.MoveItem
+	for _, key := range []string{"a", "b", "absent", "c"} {
+		items = append(items, &protocol.MoveItem{Bucket: testBucket, Key: key})
+	}
+	pageCount := 0
+	rows, err := protocol.ReadAllItemRows(items, func(request *protocol.ReadItemsRequest) (*protocol.ItemRowsPage, error) {
+		pageCount++
+		return f.ReadItems(request, 0)
+	})
+	require.NoError(t, err)
+	require.Equal(t, 3, pageCount)
+	for index, expected := range []int{1, versionCount, 0, 1} {
+		require.Len(t, rows[index].Versions, expected)
+	}
+	for index, older := range rows[1].Versions[1:] {
+		require.Less(t, older.Identity.VersionId, rows[1].Versions[index].Identity.VersionId)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/admin/bench"
+	"github.com/zalvora/zalstore/internal/admin/cell"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/slot"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
@@ -46,20 +49,31 @@ func measureMove(b *testing.B, objectCount, objectBytes int) {
 	}
 	require.NoError(b, writers.Wait())
 	backupDirectory := b.TempDir()
-	runMove := func(phase, slotsText string) time.Duration {
-		load, startTime := s.warmUpLoad(), time.Now()
-		s.MustRun("cell", "move", "--slots", slotsText, "--to", "1", "--backup-dir", backupDirectory, "--yes")
-		duration := time.Since(startTime)
-		time.Sleep(100 * time.Millisecond)
-		report := load.stop()
-		s.reportP99Latencies(phase, report)
-		b.ReportMetric(report.Total[bench.OperationPut].MaxMillis, phase+"-put-max-ms")
-		return duration
-	}
 	s.reportP99Latencies("steady", s.startLoad().stop())
-	s.reportMillis(runMove("first", "0"), "first")
-	seconds := runMove("move", slots.String()).Seconds()
+	s.reportMillis(s.runMove("first", slot.NewRange(0, 0), backupDirectory), "first")
+	seconds := s.runMove("move", slots, backupDirectory).Seconds()
 	b.ReportMetric(float64(objectCount)/seconds, "objects/s")
 	b.ReportMetric(float64(objectCount*objectBytes)/1e6/seconds, "moved-MB/s")
 	s.verifyKeys()
+}
+
+// runMove returns the time until cell 1 owns slots. The latencies cover the whole command, which ends with the drop.
+func (s *scenario) runMove(phase string, slots slot.Set, backupDirectory string) (duration time.Duration) {
+	destination, load, startTime := s.NewCellOperator(1), s.warmUpLoad(), time.Now()
+	var poller sync.WaitGroup
+	poller.Go(func() {
+		for ; duration == 0 && s.b.Context().Err() == nil; time.Sleep(pollInterval) {
+			state, err := cell.GetMoveState(s.b.Context(), destination)
+			if err == nil && slots.Subtract(state.SlotTable.SelectSlots(protocol.SlotPhase.IsReadable)).IsEmpty() {
+				duration = time.Since(startTime)
+			}
+		}
+	})
+	s.MustRun("cell", "move", "--slots", slots.String(), "--to", "1", "--backup-dir", backupDirectory, "--yes")
+	s.reportMillis(time.Since(startTime), phase+"-with-drop")
+	poller.Wait()
+	report := load.stop()
+	s.reportP99Latencies(phase, report)
+	s.b.ReportMetric(report.Total[bench.OperationPut].MaxMillis, phase+"-put-max-ms")
+	return duration
 }

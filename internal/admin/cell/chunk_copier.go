@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/zalvora/zalstore/internal/admin/operator"
@@ -22,8 +21,6 @@ import (
 )
 
 const (
-	// maxBufferedBytes bounds the content in this process, and so the bytes in doubt in the destination.
-	maxBufferedBytes = 128 << 20
 	// A transfer times out after baseTransferTimeout plus its time at minTransferBytesPerSecond.
 	baseTransferTimeout       = 3 * time.Second
 	minTransferBytesPerSecond = 512 << 10
@@ -38,7 +35,7 @@ type chunkCopier struct {
 	source, destination *operator.Client
 	moveID              uint64
 	limiter             *rate.Limiter
-	memory              *semaphore.Weighted
+	window              *window
 	keepalives          routing.KeepaliveSet
 	copiedBytes         atomic.Uint64
 }
@@ -47,7 +44,7 @@ type chunkCopier struct {
 func newChunkCopier(source, destination *operator.Client, moveID, bytesPerSecond uint64) (_ *chunkCopier, stop func()) {
 	c := &chunkCopier{
 		source: source, destination: destination, moveID: moveID,
-		limiter: rate.NewLimiter(rate.Inf, protocol.MaxChunkBytes), memory: semaphore.NewWeighted(maxBufferedBytes),
+		limiter: rate.NewLimiter(rate.Inf, protocol.MaxChunkBytes), window: newWindow(),
 	}
 	if bytesPerSecond > 0 {
 		c.limiter.SetLimit(rate.Limit(bytesPerSecond))
@@ -67,15 +64,15 @@ func (c *chunkCopier) copyChunk(
 	if err := c.limiter.WaitN(ctx, int(chunk.Size)); err != nil {
 		return err
 	}
-	if err := c.memory.Acquire(ctx, int64(chunk.Size)); err != nil {
-		return err
-	}
-	defer c.memory.Release(int64(chunk.Size))
+	c.window.acquire(chunk.Size)
+	defer c.window.release(chunk.Size)
+	startTime := time.Now()
 	payload, table, err := c.readChunk(ctx, chunk)
 	if err != nil {
 		return err
 	}
 	defer payload.Release()
+	readDuration := time.Since(startTime)
 	if len(chunk.Encryption) > 0 {
 		payload.MarkCiphertext()
 	}
@@ -86,7 +83,7 @@ func (c *chunkCopier) copyChunk(
 		},
 	}}
 	for {
-		failedIDs, err := c.runTransaction(ctx, begin, payload, table.GetSeal(int(chunk.Size)))
+		failedIDs, err := c.runTransaction(ctx, begin, payload, table.GetSeal(int(chunk.Size)), readDuration)
 		if err == nil {
 			c.copiedBytes.Add(uint64(chunk.Size))
 		}
@@ -175,7 +172,7 @@ func (c *chunkCopier) readReplica(
 
 // runTransaction returns the volumes that have not voted, if another transaction may succeed without them.
 func (c *chunkCopier) runTransaction(
-	ctx context.Context, begin *protocol.BeginRequest, payload *buffer.Buffer, seal []byte,
+	ctx context.Context, begin *protocol.BeginRequest, payload *buffer.Buffer, seal []byte, readDuration time.Duration,
 ) (failedIDs []protocol.VolumeID, _ error) {
 	router, write := c.destination.Router, begin.Write
 	placement, err := router.CallBegin(ctx, protocol.MethodBeginAtVersion1, begin)
@@ -188,6 +185,7 @@ func (c *chunkCopier) runTransaction(
 	defer cancel()
 	votes, errs := make([]*protocol.Vote, len(placement.Volumes)), make([]error, len(placement.Volumes))
 	var calls sync.WaitGroup
+	startTime := time.Now()
 	for index, route := range placement.Volumes {
 		calls.Go(func() {
 			votes[index], _, errs[index] = protocol.MethodStage.CallWithPayload(
@@ -201,6 +199,7 @@ func (c *chunkCopier) runTransaction(
 		})
 	}
 	calls.Wait()
+	c.window.recordTransfer(write.Size, max(readDuration, time.Since(startTime)))
 	for index, stageErr := range errs {
 		if id := placement.Volumes[index].VolumeId; stageErr != nil {
 			failedIDs, err = append(failedIDs, id), fmt.Errorf("stage on volume %d of the destination: %w", id, stageErr)

@@ -136,3 +136,18 @@ func (f *fixture) checkCell(admin *operator.Client) *fsck.Result {
 	require.NoError(f.t, result.GetError(), result.Problems)
 	return result
 }
+
+// blockLeaders keeps the source from offering its slots, so that a move goes on copying until Fabric.Heal.
+func (f *fixture) blockLeaders() {
+	for _, node := range f.cells.Cells[0].Coordinators {
+		for _, peer := range f.cells.Cells[1].Coordinators {
+			f.cells.Fabric.Block(node.Name, peer.Name)
+		}
+	}
+}
+
+func (f *fixture) waitForScan() {
+	for !f.getState(f.destination).Move.GetProgress().GetIsScanComplete() {
+		time.Sleep(time.Second)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -14,8 +15,11 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/cell"
+	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/slot"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 )
 
 // writeEveryKindOfVersion passes the bucket through all states of versioning.
@@ -114,12 +118,7 @@ func TestMoveFollowsConcurrentChanges(t *testing.T) {
 		require.NoError(t, err)
 		f.writeEveryKindOfVersion()
 
-		// A copy without the source's vote stays importing, and follows the journal.
-		for _, node := range f.cells.Cells[0].Coordinators {
-			for _, peer := range f.cells.Cells[1].Coordinators {
-				f.cells.Fabric.Block(node.Name, peer.Name)
-			}
-		}
+		f.blockLeaders()
 		var progress []cell.Progress
 		var move sync.WaitGroup
 		move.Go(func() {
@@ -127,9 +126,7 @@ func TestMoveFollowsConcurrentChanges(t *testing.T) {
 				BytesPerSecond: 2 << 20, OnProgress: func(p cell.Progress) { progress = append(progress, p) },
 			}))
 		})
-		for !f.getState(f.destination).Move.GetProgress().GetIsScanComplete() {
-			time.Sleep(time.Second)
-		}
+		f.waitForScan()
 		require.NoError(t, f.AbortUpload(t.Context(), aborted))
 		_, err = f.CompleteUpload(t.Context(), completed, []client.Part{f.putPart(completed, 1, 14)}, nil)
 		require.NoError(t, err)
@@ -215,5 +212,120 @@ func TestMoveNamesLostKeysAndSkipsNone(t *testing.T) {
 		require.NoError(t, f.Delete(t.Context(), bucket, "lost", nil))
 		require.NoError(t, f.moveAllSlots(cell.MoveOptions{}))
 		require.Equal(t, generateContent(10), f.readContent("intact", ""))
+	})
+}
+
+func TestMoveImportsStripesAsReplicas(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		config := newClusterConfig()
+		config.VolumeCount = 8
+		f := newFixture(t, clustertest.StartJoinedCells(t, 2, config))
+		require.NoError(t, f.CreateBucket(t.Context(), bucket))
+		f.putContent("photo", 400_000)
+		f.putContent("large", protocol.MaxChunkBytes+100_000)
+		require.NoError(t, f.cells.Cells[0].SetTransitionRule(t.Context(), bucket))
+		waitForStripes := func(owner *operator.Client) {
+			for _, key := range []string{"photo", "large"} {
+				request := &protocol.LookupRequest{Bucket: bucket, Key: key, SupportedVersion: protocol.SupportedClusterVersion}
+				require.Eventually(t, func() bool {
+					response, _ := owner.Router.LookUp(t.Context(), request)
+					return response.GetObject().GetIsStriped()
+				}, time.Minute, time.Second, key)
+			}
+		}
+		waitForStripes(f.source)
+		converted := f.readAllVersions()
+		f.cells.Cells[0].Volumes[0].Kill()
+
+		require.NoError(t, f.moveAllSlots(cell.MoveOptions{}))
+		waitForStripes(f.destination) // The destination applies the rule once it owns the slots.
+		require.Equal(t, converted, f.readAllVersions())
+		f.checkCell(f.destination)
+	})
+}
+
+func TestMoveScansAgainAfterALateImport(t *testing.T) {
+	runWithCells(t, func(t *testing.T, f *fixture) {
+		f.putContent("deleted", 0)
+		item := &protocol.MoveItem{Bucket: bucket, Key: "deleted"}
+		page, err := routing.CallAny(t.Context(), f.source.Router, protocol.MethodReadItems,
+			&protocol.ReadItemsRequest{Items: []*protocol.MoveItem{item}})
+		require.NoError(t, err)
+		require.NoError(t, f.Delete(t.Context(), bucket, "deleted", nil))
+		f.blockLeaders()
+		var move sync.WaitGroup
+		move.Go(func() { assert.NoError(t, f.moveAllSlots(cell.MoveOptions{})) })
+		f.waitForScan()
+		_, err = routing.CallLeader(t.Context(), f.destination.Router, protocol.MethodImportRows, &protocol.ImportCommand{
+			MoveId: f.getState(f.destination).Move.MoveId, Item: item,
+			Change: &protocol.ImportCommand_PutVersion{PutVersion: page.Rows[0].Versions[0].Row},
+		})
+		require.NoError(t, err)
+		f.cells.Fabric.Heal()
+		move.Wait()
+		require.Empty(t, f.readAllVersions())
+		require.Greater(t, f.getState(f.destination).SlotTable.FindRange(0).Epoch, uint64(3), "no seal has failed")
+	})
+}
+
+func TestNoSlotIsReleasedWithoutTheMarksOfTwoVolumes(t *testing.T) {
+	runWithCells(t, func(t *testing.T, f *fixture) {
+		volumes := f.cells.Cells[1].Volumes[1:]
+		f.blockLeaders()
+		var move sync.WaitGroup
+		move.Go(func() { assert.NoError(t, f.moveAllSlots(cell.MoveOptions{})) })
+		f.waitForScan()
+		for _, volume := range volumes {
+			volume.Kill()
+		}
+		f.cells.Fabric.Heal()
+		time.Sleep(15 * time.Second)
+		export := f.getState(f.source).Move
+		require.True(t, export.IsSource())
+		require.NotNil(t, export.Offer)
+		f.putContent("during", 10)
+		require.NoError(t, f.cells.Cells[1].RestartNodes())
+		move.Wait()
+		require.Equal(t, generateContent(10), f.readContent("during", ""))
+	})
+}
+
+func TestPlanMoves(t *testing.T) {
+	runWithCells(t, func(t *testing.T, f *fixture) {
+		for index := range 8 {
+			f.putContent(fmt.Sprint(index), 1000)
+		}
+		cells := operator.CellList{{Number: 0, Client: f.source}, {Number: 1, Client: f.destination}}
+		half, quarter := slot.NewRange(0, 2047), slot.NewRange(0, 1023)
+		plan, err := cell.PlanMoves(t.Context(), cells, cells[1], half)
+		require.NoError(t, err)
+		require.Equal(t, []cell.PlannedMove{
+			{Source: cells[0], Destination: cells[1], Slots: half, To: 1, VersionCount: 4, ContentBytes: 4000},
+		}, plan)
+
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		f.blockLeaders()
+		require.Error(t, cell.Move(ctx, f.source, f.destination, quarter, cell.MoveOptions{}))
+		f.cells.Fabric.Heal()
+		plan, err = cell.PlanMoves(t.Context(), cells, cells[1], half)
+		require.NoError(t, err)
+		require.Len(t, plan, 2)
+		require.True(t, plan[0].IsResumed)
+		require.Equal(t, []slot.Set{quarter, half.Subtract(quarter)}, []slot.Set{plan[0].Slots, plan[1].Slots})
+		_, err = cell.PlanMoves(t.Context(), cells, cells[1], slot.NewRange(4000, 4095))
+		require.ErrorContains(t, err, "cell 1 is moving the slots 0-1023 with cell 0")
+
+		cancelled, err := cell.CancelMoves(t.Context(), cells, cells[1:])
+		require.NoError(t, err)
+		require.Equal(t, []cell.CancelledMove{{Slots: quarter, To: 1}}, cancelled)
+		time.Sleep(2 * time.Second)
+		require.NoError(t, cell.Move(t.Context(), f.source, f.destination, half, cell.MoveOptions{}))
+		plan, err = cell.PlanMoves(t.Context(), cells, cells[1], quarter)
+		require.NoError(t, err)
+		require.Empty(t, plan)
+		_, err = cell.PlanMoves(t.Context(), cells, cells[0], quarter)
+		require.ErrorContains(t, err, "cell 0 still has a copy of the slots 0-1023")
 	})
 }
