@@ -1156,9 +1156,11 @@ type RegisterVolume struct {
 	ProcessId uint64             `protobuf:"fixed64,13,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	Location  *DirectoryLocation `protobuf:"bytes,14,opt,name=location,proto3" json:"location,omitempty"`
 	// The root key that replicas on the disk need, or 0 (R25). It is not logged.
-	RootKeyHash   uint64 `protobuf:"fixed64,25,opt,name=root_key_hash,json=rootKeyHash,proto3" json:"root_key_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RootKeyHash uint64 `protobuf:"fixed64,25,opt,name=root_key_hash,json=rootKeyHash,proto3" json:"root_key_hash,omitempty"`
+	// The disk is moving, and its cluster has had a cell list (R33). It is not logged.
+	RequiresCellList bool `protobuf:"varint,140,opt,name=requires_cell_list,json=requiresCellList,proto3" json:"requires_cell_list,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RegisterVolume) Reset() {
@@ -1294,6 +1296,13 @@ func (x *RegisterVolume) GetRootKeyHash() uint64 {
 		return x.RootKeyHash
 	}
 	return 0
+}
+
+func (x *RegisterVolume) GetRequiresCellList() bool {
+	if x != nil {
+		return x.RequiresCellList
+	}
+	return false
 }
 
 type SetVolumeState struct {
@@ -2287,7 +2296,7 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x03key\x18e \x01(\tR\x03key\x12C\n" +
 	"\fverification\x18( \x01(\v2\x1f.zalstore.v1.StripeVerificationR\fverification\".\n" +
 	"\x05Abort\x12%\n" +
-	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\"\x9b\x04\n" +
+	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\"\xca\x04\n" +
 	"\x0eRegisterVolume\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -2306,7 +2315,8 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\r \x01(\x06R\tprocessId\x12:\n" +
 	"\blocation\x18\x0e \x01(\v2\x1e.zalstore.v1.DirectoryLocationR\blocation\x12\"\n" +
-	"\rroot_key_hash\x18\x19 \x01(\x06R\vrootKeyHash\"\x84\x01\n" +
+	"\rroot_key_hash\x18\x19 \x01(\x06R\vrootKeyHash\x12-\n" +
+	"\x12requires_cell_list\x18\x8c\x01 \x01(\bR\x10requiresCellList\"\x84\x01\n" +
 	"\x0eSetVolumeState\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.zalstore.v1.VolumeStateR\x05state\x12%\n" +

@@ -536,6 +536,7 @@ func (m *RegisterVolume) CloneVT() *RegisterVolume {
 	r.ProcessId = m.ProcessId
 	r.Location = m.Location.CloneVT()
 	r.RootKeyHash = m.RootKeyHash
+	r.RequiresCellList = m.RequiresCellList
 	if rhs := m.DiskId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2158,6 +2159,9 @@ func (this *RegisterVolume) EqualVT(that *RegisterVolume) bool {
 		return false
 	}
 	if this.RootKeyHash != that.RootKeyHash {
+		return false
+	}
+	if this.RequiresCellList != that.RequiresCellList {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3851,6 +3855,18 @@ func (m *RegisterVolume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequiresCellList {
+		i--
+		if m.RequiresCellList {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.RootKeyHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RootKeyHash))
@@ -5458,6 +5474,9 @@ func (m *RegisterVolume) SizeVT() (n int) {
 	}
 	if m.RootKeyHash != 0 {
 		n += 10
+	}
+	if m.RequiresCellList {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8773,6 +8792,26 @@ func (m *RegisterVolume) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RootKeyHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresCellList", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresCellList = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -230,14 +230,19 @@ func (f *fixture) recoverDisk(number int, fs *disktest.FS) {
 	f.startSuccessor(number, plan)
 }
 
-func (f *fixture) startSuccessor(number int, plan *recovery.Plan) {
-	require.Equal(f.t, new(uint32(number)), plan.SuspendedCell)
-	cluster := f.cluster.Cells[number]
+// selectSuccessor makes the volumes of a cell move to the cluster of plan when they start.
+func (f *fixture) selectSuccessor(number int, plan *recovery.Plan) {
 	clusterID, err := protocol.ParseClusterID(plan.ClusterID)
 	require.NoError(f.t, err)
 	f.mutex.Lock()
-	f.clusterIDs[cluster.CoordinatorAddresses[0]] = clusterID
-	f.mutex.Unlock()
+	defer f.mutex.Unlock()
+	f.clusterIDs[f.cluster.Cells[number].CoordinatorAddresses[0]] = clusterID
+}
+
+func (f *fixture) startSuccessor(number int, plan *recovery.Plan) {
+	require.Equal(f.t, new(uint32(number)), plan.SuspendedCell)
+	cluster := f.cluster.Cells[number]
+	f.selectSuccessor(number, plan)
 	cluster.KillNodes()
 	require.NoError(f.t, cluster.RestartNodes())
 	f.connectClients()

@@ -260,6 +260,40 @@ func TestRestoreRefusesMetadataThatWouldNotBeSuspendedOrIsAnotherCells(t *testin
 	})
 }
 
+func TestVolumesRefuseMetadataWithoutACellList(t *testing.T) {
+	runWithSeparateCells(t, 2, func(t *testing.T, f *fixture) {
+		f.putKeys("before")
+		earlyPath := f.createBackup(0)
+		require.NoError(t, f.cluster.AddCell(t, 1))
+		laterPath := f.createBackup(0)
+		config := f.newRecoveryConfig(0, disktest.New())
+		config.SkipsFence = true
+		cluster := f.cluster.Cells[0]
+		cluster.KillNodes()
+		plan, err := recovery.RestoreBackup(t.Context(), config, earlyPath)
+		require.NoError(t, err)
+		f.selectSuccessor(0, plan)
+		cluster.Coordinators[0].Start()
+		for _, node := range cluster.Volumes {
+			node.Start()
+		}
+		time.Sleep(10 * time.Second)
+		for _, node := range cluster.Volumes {
+			require.ErrorContains(t, node.Stop(), "belongs to a cluster of several cells")
+		}
+		_, err = f.connectStore(0).Head(t.Context(), bucket, findKey("before1", true))
+		require.ErrorIs(t, err, client.ErrUnavailable)
+
+		config = f.newRecoveryConfig(0, disktest.New())
+		config.SkipsFence = true
+		plan, err = recovery.RestoreBackup(t.Context(), config, laterPath)
+		require.NoError(t, err)
+		f.startSuccessor(0, plan)
+		f.reconcileCells()
+		f.requireIntact()
+	})
+}
+
 // cloneVolumeDisks returns a copy of the disk of each volume of a cell.
 func (f *fixture) cloneVolumeDisks(number int) (disks []*disktest.FS) {
 	for _, node := range f.cluster.Cells[number].Volumes {

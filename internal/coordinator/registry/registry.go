@@ -15,6 +15,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/quorum"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -73,6 +74,14 @@ func (r *Registry) ListRefusals() []string {
 }
 
 func (r *Registry) registerVolume(request *protocol.RegisterVolume, callback Callback) {
+	if request.RequiresCellList && !r.config.Store.GetCellState().HasCellList() {
+		// A restore cannot check the volumes that are down. It serves no client until a volume has moved.
+		callback(nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"the metadata has no cell list, but the volume belongs to a cluster of several cells: %s",
+			quorum.LaterBackupAdvice))
+		return
+	}
+	request.RequiresCellList = false
 	if err := r.config.PrepareRootKey(request); err != nil {
 		callback(nil, err)
 		return

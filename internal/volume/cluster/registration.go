@@ -121,7 +121,7 @@ func (m *Member) register(ctx context.Context, logged *protocol.Volume) (isRegis
 		StoredEpoch: position.Epoch, LogPosition: position.Sequence, RequestsAudit: position.UnauditedLossCount > 0,
 		IsMoving: isMoving, LastTransactionId: lastID,
 		SupportedVersion: protocol.SupportedClusterVersion, ProcessId: m.processID, Location: m.location,
-		RootKeyHash: m.getRequiredRootKey(),
+		RootKeyHash: m.getRequiredRootKey(), RequiresCellList: isMoving && m.membership.get().GetHasCellList(),
 	})
 	// Another ID is the result of an earlier attempt, which ended before it had stored that ID.
 	if !isMoving && next.VolumeID != 0 && !bytes.Equal(logged.GetDiskId(), next.DiskID[:]) &&
