@@ -38,7 +38,7 @@ type electionTimer struct {
 	remainingTicks      int
 	leaderlessTermCount int
 	hasYielded          bool
-	// abstainingTicks is the remaining time without campaigns.
+	// abstainingTicks is the remaining time in which no pre-vote is sent, also for the timer of etcd/raft.
 	abstainingTicks int
 	// connectionDone is closed when the connection of the leader's last message ends. It may be nil.
 	connectionDone  <-chan struct{}
@@ -87,7 +87,7 @@ func (r *raftLoop) tickElection() {
 	if timer.silentTicks == leaderSilenceTicks {
 		_ = r.raft.ForgetLeader()
 	}
-	if timer.remainingTicks > 0 || timer.abstainingTicks > 0 {
+	if timer.remainingTicks > 0 {
 		return
 	}
 	candidates := r.configurations.getApplied().Voters

@@ -153,7 +153,7 @@ func (r *raftLoop) routeMessage(message *raftpb.Message) {
 	case kind == raftpb.MsgVote:
 		r.election.voteRequests = append(r.election.voteRequests, message)
 		return
-	case kind == raftpb.MsgPreVote && r.isStalled():
+	case kind == raftpb.MsgPreVote && (r.isStalled() || r.election.abstainingTicks > 0):
 		return
 	case kind == raftpb.MsgPreVoteResp && !message.GetReject():
 		r.election.observePreVote()

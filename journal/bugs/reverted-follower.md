@@ -29,7 +29,8 @@ An entry is final only when all voters hold it or the witnesses have its positio
 | It compares with the commit index or, if higher, the log's end at that voter's start | Chosen. |
 
 A candidate that only withholds its vote requests would campaign first again, and each of its terms resets the timer of the voter that has
-the entry. It therefore abstains for 10 s, or until it hears a leader.
+the entry. It therefore abstains for 10 s, or until it hears a leader. The first version paused only our own election timer, and etcd/raft's
+still campaigned every 1 to 2 s. The former leader then needed up to 17 s to win after its return, in 20 runs. With pre-votes withheld, it needs up to 2 s.
 
 ## Cost
 
