@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"testing"
@@ -327,5 +328,42 @@ func TestPlanMoves(t *testing.T) {
 		require.Empty(t, plan)
 		_, err = cell.PlanMoves(t.Context(), cells, cells[0], quarter)
 		require.ErrorContains(t, err, "cell 0 still has a copy of the slots 0-1023")
+	})
+}
+
+// newPausedReader returns a reader that calls onPause when its first offset bytes have been read.
+func newPausedReader(content []byte, offset int, onPause func()) io.Reader {
+	return io.MultiReader(bytes.NewReader(content[:offset]), readerFunc(func([]byte) (int, error) {
+		onPause()
+		return 0, io.EOF
+	}), bytes.NewReader(content[offset:]))
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (r readerFunc) Read(buffer []byte) (int, error) { return r(buffer) }
+
+func TestLargeWritesAcrossTheHandOverCanBeRepeated(t *testing.T) {
+	runWithCells(t, func(t *testing.T, f *fixture) {
+		content, upload := generateContent(2*protocol.MaxChunkBytes+1), f.createUpload("multipart")
+		isMoved := make(chan struct{})
+		newBody := func() io.Reader { return newPausedReader(content, protocol.MaxChunkBytes+100, func() { <-isMoved }) }
+		var writes sync.WaitGroup
+		var putErr, partErr error
+		writes.Go(func() { _, putErr = f.Put(t.Context(), bucket, "large", newBody(), nil) })
+		writes.Go(func() { _, partErr = f.PutPart(t.Context(), upload, 1, newBody(), nil) })
+		time.Sleep(time.Second)
+		assert.NoError(t, f.moveAllSlots(cell.MoveOptions{}))
+		close(isMoved)
+		writes.Wait()
+		require.ErrorIs(t, putErr, client.ErrUnavailable)
+		require.ErrorIs(t, partErr, client.ErrUnavailable)
+		require.Empty(t, f.readAllVersions())
+
+		part, err := f.PutPart(t.Context(), upload, 1, newBody(), nil)
+		require.NoError(t, err)
+		_, err = f.CompleteUpload(t.Context(), upload, []client.Part{part}, nil)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(content, f.readContent("multipart", "")))
 	})
 }
