@@ -35,6 +35,27 @@ the version's.
 
 **The command has its own writer of chunks.** The client's encrypts, and belongs to the public package. They share the keepalives.
 
+## Measurements
+
+`BenchmarkMove` in `test/benchmarks`, with `-moved-small 120000 -moved-photos 4000`, ran on a virtual machine with 32 cores of an AMD EPYC. Two cells of 3 coordinators and 6 volumes shared
+one disk, beside 2,000 requests/s of 4 KB. The last column is the time for which the host withheld the machine's cores.
+
+With a fixed window of 128 MiB in flight:
+
+| Run | 4 KB objects/s | Put p99 | Photos, MB/s | Put p99 | Longest put | Stolen CPU |
+|---|---|---|---|---|---|---|
+| 1 | 9,597 | 33 ms | 307 | 465 ms | 979 ms | 136 s |
+| 2 | 7,432 | 157 ms | 173 | 946 ms | 1,040 ms | 270 s |
+| 3 | 3,167 | 279 ms | 193 | 594 ms | 746 ms | 834 s |
+| 4 | 11,712 | 25 ms | 234 | 844 ms | 909 ms | 54 s |
+| 5 | 10,650 | 25 ms | 317 | 498 ms | 512 ms | 15 s |
+| 6 | 11,001 | 24 ms | 302 | 557 ms | 688 ms | 1 s |
+
+The window was meant only to bound memory, and the limit of puts was expected to be the operator's concern through `--rate`. That was wrong: 128 MiB at 300 MB/s is a queue of 0.4 s, in which the clients' puts
+wait too. The window now starts at 2 MiB, and grows only while reads and stage calls take less than 15 ms beyond their transfer.
+
+A first move of one slot took 1.0 to 3.2 s. Its election held the destination's puts for 0.51 to 0.59 s in 11 runs, and for 1.02 s in one.
+
 ## Limits
 
 - The source's leader adds up the existing rows from one snapshot, so a new leader starts again. That scan reads every version of the cell.

@@ -3,10 +3,9 @@ package cell
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -89,12 +88,6 @@ func ownsAll(state *protocol.MoveState, slots slot.Set) bool {
 	return slots.Subtract(state.SlotTable.SelectSlots(protocol.SlotPhase.IsReadable)).IsEmpty()
 }
 
-func generateMoveID() uint64 {
-	var random [8]byte
-	_, _ = rand.Read(random[:]) // It never fails.
-	return binary.LittleEndian.Uint64(random[:]) | 1
-}
-
 func changeMove(ctx context.Context, cell *operator.Client, command *protocol.MoveCommand) error {
 	_, err := callLeader(ctx, cell, protocol.MethodChangeMove, command)
 	return err
@@ -111,7 +104,7 @@ func (m *mover) beginMove(ctx context.Context) (isFinished bool, _ error) {
 		return err == nil, err
 	}
 	move := destination.Move
-	if m.moveID = generateMoveID(); move.IsDestination() && move.PeerCell == source.Cell && move.DecodeSlots() == m.slots {
+	if m.moveID = rand.Uint64() | 1; move.IsDestination() && move.PeerCell == source.Cell && move.DecodeSlots() == m.slots {
 		if m.moveID = move.MoveId; move.Phase == protocol.SlotPhase_SLOT_ACCEPTED {
 			return false, nil
 		}
