@@ -12,6 +12,8 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Why cells](why-cells.md)
 - [Handing a slot over](slot-hand-over.md)
 - [Copying the rows of a move](slot-move.md)
+- [Settings between cells](cell-settings.md)
+- [Reconciling and adding cells](cell-reconciliation.md)
 - [Interfaces for other chunk layouts and for cells](layout-and-cell-interfaces.md)
 - [The code layout and the ID types](code-layout.md)
 - [Rules, schema and store as three packages](metadata-layout.md)
