@@ -56,7 +56,7 @@ state, but prolongs the suspension for a large bucket. Its rate is unmeasured.
   tie if both cells were restored. The model had always forbidden the step. The test of restores at 20 combinations of phases found it. A rolled-back leader now waits for its marks too.
 - **A higher revision was taken as proof of a later state.** Both cells were restored from old backups and reconciled, and then one was restored again from a better backup. Its later bucket was purged, and
   the versioning of another was unset, which hid its noncurrent versions. Independent testing found it. The settings now record the revisions that they skip. A bucket is purged only if its creation is not among those, and
-  Apply refuses to unset versioning. No model covers settings across restores.
+  Apply refuses to unset versioning. `spec/revisions` reproduces both.
 - **The volumes' flag was checked only by the commands.** A restore with `--skip-fence` beside stopped volumes, or with the previous release, asked nobody. The volumes then joined metadata from before the first addition, and
   it served all slots. Independent testing found that too. The registration of a moving volume now carries the flag.
 

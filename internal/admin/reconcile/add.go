@@ -54,7 +54,8 @@ func AddCell(ctx context.Context, config Config, added manifest.Cell) (*protocol
 	if !isListed || slices.ContainsFunc(cells, (*cell).needsReconciliation) {
 		config.reportProgress("copying the settings to cell %d", joining.number)
 		if err := admitCell(ctx, cells, found.lostCells); err != nil {
-			return nil, fmt.Errorf("%w; no setting can change until the command has been repeated", err)
+			return nil, fmt.Errorf(
+				"%w; no setting can change until the command or 'zalstore cell reconcile' succeeds", err)
 		}
 	}
 	config.reportProgress("waiting until the volumes have recorded the cell list")

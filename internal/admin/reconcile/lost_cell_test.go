@@ -72,3 +72,19 @@ func TestRestoredCellProvesNothingAboutTheSlotsOfALostCell(t *testing.T) {
 		require.ErrorContains(t, err, "--force")
 	})
 }
+
+func TestRemainingCellIsRestoredWithItsFeed(t *testing.T) {
+	runWithCells(t, 2, func(t *testing.T, f *fixture) {
+		f.cluster.Cells[1].KillNodes()
+		_, err := f.runReconcile(reconcile.Options{LostCells: []uint32{1}})
+		require.NoError(t, err)
+		require.NoError(t, f.connectStore(0).EnableFeed(t.Context(), bucket, nil))
+		f.putKeys("before")
+		f.restoreBackup(0, f.createBackup(0))
+		_, err = f.runReconcile(reconcile.Options{})
+		require.NoError(t, err)
+		require.Equal(t, f.expected, f.readKeys())
+		f.cluster.StartSeparateCell(t)
+		require.ErrorContains(t, f.cluster.AddCell(t, 2), "cannot have a change feed")
+	})
+}

@@ -119,8 +119,8 @@ func (m *mergedSettings) keepBucket(name string, other settings) {
 // copySettings gives the fenced cells the result of mergeSettings, which it returns, and all tombstones.
 func copySettings(ctx context.Context, cells []*cell) (*mergedSettings, error) {
 	merged, err := mergeSettings(ctx, cells)
-	if err != nil {
-		return nil, err
+	if err != nil || len(cells) == 1 { // A sole cell may have settings that cannot be copied.
+		return merged, err
 	}
 	// Only a cell that still has this command's token has kept its settings during the reads.
 	err = visitCells(cells, func(c *cell) error { return c.checkToken(ctx, c.report.State.ReconcileToken) })
