@@ -102,15 +102,6 @@ func (c *Client) listCellsByPreference() []*cellClient {
 	return slices.Concat(trusted, suspected)
 }
 
-// getSoleCell serves the calls that cannot span cells. feature names them in its error.
-func (c *Client) getSoleCell(feature string) (*cellClient, error) {
-	cells := c.cells.GetMap().Cells
-	if len(cells) > 1 {
-		return nil, newErrorf(ErrUnsupported, "%s needs a cluster of 1 cell, and this one has %d", feature, len(cells))
-	}
-	return cells[0].State, nil
-}
-
 // sumOverCells returns the sum of getCount over all cells.
 func (c *Client) sumOverCells(getCount func(*cellClient) uint64) (sum uint64) {
 	for _, cell := range c.cells.GetMap().Cells {

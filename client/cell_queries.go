@@ -110,7 +110,7 @@ func (c *Client) queryOwners(
 		if err != nil {
 			return nil, err
 		}
-		gap := checkCoverage(results)
+		gap := checkCoverage(convertSlice(results, (*protocol.QueryResult).GetUnreadableSlots))
 		if gap == nil {
 			return results, nil
 		}
@@ -161,14 +161,15 @@ func (c *Client) queryCells(
 	return results, group.Wait()
 }
 
-// checkCoverage returns an error unless each slot is readable in exactly one of results.
-func checkCoverage(results []*protocol.QueryResult) error {
-	if len(results) == 1 && len(results[0].UnreadableSlots) == 0 {
+// checkCoverage returns an error unless each slot is readable in exactly one answer, given the encoded set
+// of the unreadable slots of each.
+func checkCoverage(unreadableSlots [][]byte) error {
+	if len(unreadableSlots) == 1 && len(unreadableSlots[0]) == 0 {
 		return nil
 	}
 	var covered slot.Set
-	for _, result := range results {
-		readable, err := protocol.DecodeReadableSlots(result.UnreadableSlots)
+	for _, encoded := range unreadableSlots {
+		readable, err := protocol.DecodeReadableSlots(encoded)
 		if err != nil {
 			return err
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/routing"
 )
 
 // Errors of a change feed.
@@ -27,7 +26,8 @@ var (
 )
 
 // FeedOptions limits a change feed. The oldest events are discarded at either limit, whether or not anyone has read
-// them. A limit of 0 keeps its value, or has the default in a new feed.
+// them. Each of several cells applies them to its own events. A limit of 0 keeps its value, or has the default in a new
+// feed.
 type FeedOptions struct {
 	// Retention is 1 second to 30 days, by default 24 hours.
 	Retention time.Duration
@@ -82,29 +82,30 @@ func (c *Client) GetFeed(ctx context.Context, bucket string) (FeedInfo, error) {
 	if err := validateBucketName(bucket); err != nil {
 		return FeedInfo{}, err
 	}
-	response, err := c.readFeed(ctx, &protocol.ReadFeedRequest{Bucket: bucket})
+	feeds, err := c.readCellFeeds(ctx, cellTexts{},
+		func(ctx context.Context, cell *cellClient, _ string, _ int) (cellFeed, error) {
+			return cell.readFeed(ctx, &protocol.ReadFeedRequest{Bucket: bucket})
+		})
 	if err != nil {
 		return FeedInfo{}, err
 	}
-	feed := response.Feed
-	return FeedInfo{
-		ID: fmt.Sprintf("%s-%x", protocol.FormatClusterID(response.ClusterId), feed.Id),
+	home := feeds[0].response
+	starts := newCellTexts(feeds, func(f cellFeed) string { return f.formatPosition(f.response.Feed.Start) })
+	ends := newCellTexts(feeds, func(f cellFeed) string { return f.formatPosition(f.response.Feed.End) })
+	info := FeedInfo{
+		ID: fmt.Sprintf("%s-%x", protocol.FormatClusterID(home.ClusterId), home.Feed.Id),
 		FeedOptions: FeedOptions{
-			Retention: time.Duration(feed.RetentionSeconds) * time.Second, MaxBytes: int64(feed.MaxBytes),
+			Retention: time.Duration(home.Feed.RetentionSeconds) * time.Second, MaxBytes: int64(home.Feed.MaxBytes),
 		},
-		EventCount: int64(feed.End.Sequence - feed.Start.Sequence), Bytes: int64(feed.GetBytes()),
-		Start: formatCursor(response.ClusterId, feed.Id, feed.Start.Sequence, feed.Start.Digest),
-		End:   formatCursor(response.ClusterId, feed.Id, feed.End.Sequence, feed.End.Digest),
-	}, nil
-}
-
-// readFeed needs no admission, because a consumer has one read in progress.
-func (c *Client) readFeed(ctx context.Context, request *protocol.ReadFeedRequest) (*protocol.ReadFeedResponse, error) {
-	request.SupportedVersion = protocol.SupportedClusterVersion
-	cell, err := c.getSoleCell("a change feed")
-	if err != nil {
-		return nil, err
+		Start: Cursor(starts.format()), End: Cursor(ends.format()),
 	}
-	response, err := routing.CallAny(ctx, cell.router, protocol.MethodReadFeed, request)
-	return response, exportError(protocol.WithoutEffect(err))
+	if home.ResumeRevision != 0 {
+		info.ID += fmt.Sprintf("-%x", home.ResumeRevision)
+	}
+	for _, part := range feeds {
+		feed := part.response.Feed
+		info.EventCount += int64(feed.End.Sequence - feed.Start.Sequence)
+		info.Bytes += int64(feed.GetBytes())
+	}
+	return info, nil
 }

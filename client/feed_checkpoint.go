@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,8 +17,8 @@ import (
 // converts to a FeedCheckpoint without that property.
 type FeedCheckpoint string
 
-// A checkpoint is a cursor, optionally followed by markSeparator, the term ID and index of a protocol.Mark, and a
-// reader ID.
+// The checkpoint of a cell is a cursor, optionally followed by markSeparator, the term ID and index of a protocol.Mark,
+// and a reader ID.
 const (
 	markSeparator = "@"
 	markFormat    = "%016x-%d-%016x"
@@ -31,42 +32,47 @@ const (
 func (c *Client) AdvanceFeedCheckpoint(
 	ctx context.Context, bucket string, previous FeedCheckpoint,
 ) (FeedCheckpoint, error) {
-	request, err := parseCheckpoint(bucket, previous)
+	texts, err := parseCellTexts(string(previous), func(text string) error {
+		_, err := parseCheckpoint(bucket, FeedCheckpoint(text))
+		return err
+	})
+	if err = cmp.Or(err, validateBucketName(bucket)); err != nil {
+		return "", err
+	} else if texts.byNumber[0] == "" {
+		delete(texts.byNumber, 0)
+	}
+	feeds, err := c.readCellFeeds(ctx, texts,
+		func(ctx context.Context, cell *cellClient, text string, _ int) (cellFeed, error) {
+			request, _ := parseCheckpoint(bucket, FeedCheckpoint(text)) // It has been validated.
+			request.ChecksHistory = true
+			feed, err := cell.readFeed(ctx, request)
+			if errors.Is(err, ErrCursorExpired) && request.Mark != nil {
+				feed.response, err = cell.verifyExpiredCheckpoint(ctx, request)
+			}
+			return feed, err
+		})
 	if err != nil {
 		return "", err
 	}
-	if err := validateBucketName(bucket); err != nil {
-		return "", err
-	}
-	request.ChecksHistory = true
-	response, err := c.readFeed(ctx, request)
-	if errors.Is(err, ErrCursorExpired) && request.Mark != nil {
-		response, err = c.verifyExpiredCheckpoint(ctx, request)
-	}
-	switch {
-	case err != nil:
-		return "", err
-	case request.Mark != nil && response.Feed.End.EqualVT(request.Position):
-		return previous, nil
-	}
-	end := response.Feed.End
-	text := string(formatCursor(response.ClusterId, response.Feed.Id, end.Sequence, end.Digest))
-	if mark := response.Mark; mark != nil {
-		text += markSeparator + fmt.Sprintf(markFormat, mark.TermId, mark.Index, request.ReaderId)
-	}
-	return FeedCheckpoint(text), nil
+	return FeedCheckpoint(newCellTexts(feeds, func(f cellFeed) string {
+		end, mark := f.response.Feed.End, f.response.Mark
+		switch {
+		case f.request.Mark != nil && end.EqualVT(f.request.Position):
+			return texts.byNumber[f.number]
+		case mark == nil:
+			return f.formatPosition(end)
+		default:
+			return f.formatPosition(end) + markSeparator + fmt.Sprintf(markFormat, mark.TermId, mark.Index, f.request.ReaderId)
+		}
+	}).format()), nil
 }
 
 // verifyExpiredCheckpoint asks every voter, because only those that have seen the checkpoint can verify it.
-func (c *Client) verifyExpiredCheckpoint(
+func (c *cellClient) verifyExpiredCheckpoint(
 	ctx context.Context, request *protocol.ReadFeedRequest,
 ) (*protocol.ReadFeedResponse, error) {
-	cell, err := c.getSoleCell("a change feed")
-	if err != nil {
-		return nil, err
-	}
 	failure := newErrorf(ErrCursorExpired, "no coordinator remembers the checkpoint of bucket %q", request.Bucket)
-	for response, err := range routing.CallEach(ctx, cell.router, protocol.MethodReadFeed, request) {
+	for response, err := range routing.CallEach(ctx, c.router, protocol.MethodReadFeed, request) {
 		switch code := protocol.GetCode(err); {
 		case err == nil || code == protocol.Code_FEED_REPLACED:
 			return response, exportError(err)

@@ -46,7 +46,10 @@ type Event struct {
 	// Object is the version after the change, without headers or tags. A delete has its delete marker, or only
 	// a Key. EventDeleteVersion has the removed version.
 	Object ObjectInfo
-	// Sequence numbers the feed's events from 1 without gaps, in the order in which they took effect.
+	// Cell has recorded the event.
+	Cell int
+	// Sequence numbers that cell's events from 1, in the order in which they took effect. It has gaps only where slots
+	// have moved to the cell.
 	Sequence int64
 	// Time is when the change took effect, by the leader's clock.
 	Time time.Time
@@ -67,6 +70,7 @@ type EventPage struct {
 }
 
 // Watch iterates over the changes of a bucket that follow cursor, each once and in order, and waits for further ones.
+// With several cells, the order holds for each key.
 // The bucket needs a feed; see [Client.EnableFeed]. To resume later, store the Cursor of the last processed event.
 //
 // The iteration ends after the first error, such as that of ctx or [ErrCursorLost]. Once it has reached the cluster, it
@@ -140,29 +144,61 @@ func (c *Client) waitForPage(ctx context.Context, bucket string, cursor Cursor) 
 }
 
 func (c *Client) readPage(ctx context.Context, bucket string, cursor Cursor) (EventPage, error) {
-	request, err := parseCursor(bucket, cursor)
+	previous, err := parseCellTexts(string(cursor), func(text string) error {
+		_, err := parseCursor(bucket, Cursor(text))
+		return err
+	})
 	if err != nil {
 		return EventPage{}, err
 	}
-	response, err := c.readFeed(ctx, request)
+	feeds, err := c.readCellFeeds(ctx, previous,
+		func(ctx context.Context, cell *cellClient, text string, cellCount int) (cellFeed, error) {
+			return cell.readEvents(ctx, bucket, Cursor(text), MaxListEntries/cellCount)
+		})
 	if err != nil {
 		return EventPage{}, err
 	}
-	sequence := request.Position.Sequence
-	start := formatCursor(request.ClusterId, request.FeedId, sequence, request.Position.Digest)
-	page := EventPage{Events: make([]Event, len(response.Events)), StartCursor: start, Cursor: start}
-	for index, event := range response.Events {
-		sequence++
-		page.Cursor = formatCursor(request.ClusterId, request.FeedId, sequence, event.Digest)
+	page := EventPage{StartCursor: Cursor(previous.format()), Events: []Event{}}
+	texts := newCellTexts(feeds, func(f cellFeed) string { return f.formatPosition(f.request.Position) })
+	for event, source := takeNextEvent(feeds); event != nil; event, source = takeNextEvent(feeds) {
+		if texts.byNumber[source.number] = source.formatPosition(source.request.Position); event.Barrier != nil {
+			continue
+		}
 		object := ObjectInfo{Key: event.Object.GetKey()}
 		if event.Kind != protocol.FeedEventKind_FEED_DELETE || event.Object.GetIsDeleteMarker() {
 			object = decodeObject(object.Key, event.Object)
 		}
-		page.Events[index] = Event{
-			Kind: eventKinds[event.Kind], Object: object, Sequence: int64(sequence), Time: time.UnixMilli(event.UnixMs),
-			Cursor: page.Cursor,
+		page.Events = append(page.Events, Event{
+			Kind: eventKinds[event.Kind], Object: object, Cell: int(source.number),
+			Sequence: int64(source.request.Position.Sequence), Time: time.UnixMilli(event.UnixMs),
+			Cursor: Cursor(texts.format()),
+		})
+	}
+	page.Cursor = Cursor(texts.format())
+	for _, feed := range feeds {
+		page.RemainingCount += int64(feed.response.Feed.End.Sequence - feed.request.Position.Sequence)
+		if len(feed.response.Events) > 0 {
+			c.cells.GetMap().RequestViews() // The barrier may name a cell that is not known yet.
 		}
 	}
-	page.RemainingCount = int64(response.Feed.End.Sequence - sequence)
 	return page, nil
+}
+
+// readEvents returns up to maxCount events after cursor. An empty cursor precedes the first event of a cell that has
+// been added since.
+func (c *cellClient) readEvents(ctx context.Context, bucket string, cursor Cursor, maxCount int) (cellFeed, error) {
+	if cursor == "" {
+		state, err := c.readFeed(ctx, &protocol.ReadFeedRequest{Bucket: bucket})
+		if err != nil {
+			return cellFeed{}, err
+		}
+		// If events have been discarded, this position is expired.
+		cursor = Cursor(state.formatPosition(&protocol.FeedPosition{Digest: state.response.Feed.Start.Digest}))
+	}
+	request, err := parseCursor(bucket, cursor)
+	if err != nil {
+		return cellFeed{}, err
+	}
+	request.MaxEventCount = uint32(maxCount)
+	return c.readFeed(ctx, request)
 }

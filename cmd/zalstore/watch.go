@@ -76,6 +76,7 @@ func followPages(
 
 // eventResult is the JSON form of an event.
 type eventResult struct {
+	Cell           int              `json:"cell,omitempty"`
 	Sequence       int64            `json:"sequence"`
 	Time           time.Time        `json:"time"`
 	Kind           client.EventKind `json:"kind"`
@@ -116,7 +117,7 @@ func (p eventPrinter) PrintPage(_ context.Context, page client.EventPage) error 
 func (p eventPrinter) PrintEvent(event client.Event) error {
 	result := eventResult{
 		Sequence: event.Sequence, Time: event.Time.UTC(), Kind: event.Kind, Bucket: p.bucket, Key: event.Object.Key,
-		ETag: event.Object.ETag, Cursor: event.Cursor, VersionID: event.Object.VersionID,
+		ETag: event.Object.ETag, Cursor: event.Cursor, Cell: event.Cell, VersionID: event.Object.VersionID,
 		IsDeleteMarker: event.Object.IsDeleteMarker,
 	}
 	size := ""

@@ -11,22 +11,32 @@ import (
 // ReadFeed answers request at one applied index. The caller checks and sets the cluster ID.
 func (s *Store) ReadFeed(request *protocol.ReadFeedRequest) (*protocol.ReadFeedResponse, error) {
 	return readStore(s, func(_ *database, r *reader) (*protocol.ReadFeedResponse, error) {
-		feed := schema.GetFeed(r, request.Bucket)
-		switch {
-		case feed == nil && r.Get(schema.MakeBucketKey(request.Bucket)) == nil:
-			return nil, toError(state.NewBucketNotFound(request.Bucket))
-		case feed == nil:
-			return nil, protocol.Errorf(protocol.Code_FEED_NOT_FOUND, "bucket %q has no change feed", request.Bucket)
-		case request.ChecksHistory:
-			return r.checkFeedHistory(feed, request, &s.feedReaders)
-		case request.Position == nil:
-			return &protocol.ReadFeedResponse{Feed: feed}, nil
+		response, err := r.readFeed(request, &s.feedReaders)
+		if err == nil {
+			response.ResumeRevision = schema.GetCellState(r).ResumeRevision
+			response.UnreadableSlots = schema.GetSlotTable(r).SelectSlots(protocol.SlotPhase.IsReadable).Complement().Encode()
 		}
-		if err := r.checkFeedPosition(feed, request); err != nil {
-			return nil, err
-		}
-		return &protocol.ReadFeedResponse{Feed: feed, Events: r.readEvents(feed, request.Position.Sequence)}, nil
+		return response, err
 	})
+}
+
+func (r *reader) readFeed(request *protocol.ReadFeedRequest, readers *feedReaders) (*protocol.ReadFeedResponse, error) {
+	feed := schema.GetFeed(r, request.Bucket)
+	switch {
+	case feed == nil && r.Get(schema.MakeBucketKey(request.Bucket)) == nil:
+		return nil, toError(state.NewBucketNotFound(request.Bucket))
+	case feed == nil:
+		return nil, protocol.Errorf(protocol.Code_FEED_NOT_FOUND, "bucket %q has no change feed", request.Bucket)
+	case request.ChecksHistory:
+		return r.checkFeedHistory(feed, request, readers)
+	case request.Position == nil:
+		return &protocol.ReadFeedResponse{Feed: feed}, nil
+	}
+	if err := r.checkFeedPosition(feed, request); err != nil {
+		return nil, err
+	}
+	events := r.readEvents(feed, request.Position.Sequence, getPageSize(request.MaxEventCount))
+	return &protocol.ReadFeedResponse{Feed: feed, Events: events}, nil
 }
 
 // checkFeedHistory fails unless feed has had the position of request, if any. An expired position has no digest
@@ -92,8 +102,8 @@ func (r *reader) getEvent(feedID, sequence uint64) *protocol.FeedEvent {
 }
 
 // readEvents returns a page of the events that follow sequence.
-func (r *reader) readEvents(feed *protocol.Feed, sequence uint64) []*protocol.FeedEvent {
-	count := min(feed.End.Sequence-sequence, protocol.MaxListEntries)
+func (r *reader) readEvents(feed *protocol.Feed, sequence uint64, maxCount int) []*protocol.FeedEvent {
+	count := min(feed.End.Sequence-sequence, uint64(maxCount))
 	rows := r.ScanRange(schema.MakeEventKey(feed.Id, sequence+1), schema.MakeEventKey(feed.Id, sequence+1+count))
 	events := make([]*protocol.FeedEvent, 0, count)
 	for event := range schema.DecodeRecords[protocol.FeedEvent](r, rows) {

@@ -15,6 +15,10 @@ import (
 // settingExamples holds, for every mutation that changes a setting, commands of which the last is such a mutation and
 // sets every field.
 var settingExamples = map[string][]string{
+	"enable_feed": {
+		`mutation{enable_feed{bucket:"photos"}}`, `mutation{enable_feed{bucket:"photos" retention_seconds:60}}`,
+	},
+	"disable_feed":    {`mutation{enable_feed{bucket:"photos"}}`, `mutation{disable_feed{bucket:"photos"}}`},
 	"create_bucket":   {`mutation{create_bucket{bucket:"videos"}}`},
 	"delete_bucket":   {`set_closed_bucket{bucket:"photos"}`, `mutation{delete_bucket{bucket:"photos"}}`},
 	"set_bucket_cors": {`mutation{set_bucket_cors{bucket:"photos" cors_configuration:"rules"}}`},
@@ -27,12 +31,6 @@ var settingExamples = map[string][]string{
 		`mutation{set_lifecycle{bucket:"photos" lifecycle{rules{id:"b" current_age_seconds:86400}}}}`,
 	},
 	"create_access_key": {`mutation{create_access_key{access_key{id:"KEY" secret:"secret" grants{bucket:"*"}}}}`},
-}
-
-// singleCellExamples are like settingExamples, for the features that several cells refuse.
-var singleCellExamples = map[string]string{
-	"enable_feed":  `mutation{enable_feed{bucket:"photos"}}`,
-	"disable_feed": `mutation{disable_feed{bucket:"photos"}}`,
 }
 
 // newSettingsFixture returns one of the cells 0 and 1, each with the bucket "photos".
@@ -93,10 +91,6 @@ func TestDeliveryGivesACellEveryRowOfASetting(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			home, other := newSettingsFixture(t, 0), newSettingsFixture(t, 1)
-			if text, isRefused := singleCellExamples[name]; isRefused {
-				require.Contains(t, home.applyText(t, text).Message, "several cells")
-				return
-			}
 			require.NotEmpty(t, settingExamples[name], "add an example to settingExamples")
 			for _, text := range settingExamples[name] {
 				previous := home.readSharedRows()

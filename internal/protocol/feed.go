@@ -44,3 +44,11 @@ func (e *EnableFeed) Validate() error {
 func (f *Feed) GetBytes() uint64 {
 	return f.AddedBytes - f.RemovedBytes
 }
+
+// GetSharedID returns the ID that the feed has in all cells.
+func (f *Feed) GetSharedID() uint64 {
+	if f.OriginId != 0 {
+		return f.OriginId
+	}
+	return f.Id
+}

@@ -31,6 +31,8 @@ const (
 	// A version was removed by its ID. If that changed the current object, a FEED_PUT or FEED_DELETE follows.
 	FeedEventKind_FEED_DELETE_VERSION  FeedEventKind = 3
 	FeedEventKind_FEED_NONCURRENT_TAGS FeedEventKind = 4
+	// The cell has become the owner of further slots. The event has a barrier, and no object.
+	FeedEventKind_FEED_BARRIER FeedEventKind = 5
 )
 
 // Enum value maps for FeedEventKind.
@@ -41,6 +43,7 @@ var (
 		2: "FEED_TAGS",
 		3: "FEED_DELETE_VERSION",
 		4: "FEED_NONCURRENT_TAGS",
+		5: "FEED_BARRIER",
 	}
 	FeedEventKind_value = map[string]int32{
 		"FEED_PUT":             0,
@@ -48,6 +51,7 @@ var (
 		"FEED_TAGS":            2,
 		"FEED_DELETE_VERSION":  3,
 		"FEED_NONCURRENT_TAGS": 4,
+		"FEED_BARRIER":         5,
 	}
 )
 
@@ -252,7 +256,9 @@ type Feed struct {
 	AddedBytes   uint64 `protobuf:"varint,6,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
 	RemovedBytes uint64 `protobuf:"varint,7,opt,name=removed_bytes,json=removedBytes,proto3" json:"removed_bytes,omitempty"`
 	// When the task that removes old events is due, or 0 if there is none.
-	TrimLogTime   int64 `protobuf:"varint,8,opt,name=trim_log_time,json=trimLogTime,proto3" json:"trim_log_time,omitempty"`
+	TrimLogTime int64 `protobuf:"varint,8,opt,name=trim_log_time,json=trimLogTime,proto3" json:"trim_log_time,omitempty"`
+	// Each cell records the events of its own keys. This is the id in the cell that has enabled the feed, unless equal.
+	OriginId      uint64 `protobuf:"varint,9,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +349,13 @@ func (x *Feed) GetTrimLogTime() int64 {
 	return 0
 }
 
+func (x *Feed) GetOriginId() uint64 {
+	if x != nil {
+		return x.OriginId
+	}
+	return 0
+}
+
 // FeedEvent is one change of a key.
 type FeedEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -353,7 +366,8 @@ type FeedEvent struct {
 	UnixMs  int64   `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	LogTime int64   `protobuf:"varint,4,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
 	// Of the position that follows the event.
-	Digest        uint32 `protobuf:"fixed32,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest        uint32       `protobuf:"fixed32,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	Barrier       *FeedBarrier `protobuf:"bytes,6,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +437,75 @@ func (x *FeedEvent) GetDigest() uint32 {
 	return 0
 }
 
+func (x *FeedEvent) GetBarrier() *FeedBarrier {
+	if x != nil {
+		return x.Barrier
+	}
+	return nil
+}
+
+// FeedBarrier keeps the events of a moved key in order. A reader passes it once it has read the first sequence events of
+// cell, or at once under another resume revision.
+type FeedBarrier struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Cell           uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Sequence       uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ResumeRevision uint64                 `protobuf:"varint,3,opt,name=resume_revision,json=resumeRevision,proto3" json:"resume_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FeedBarrier) Reset() {
+	*x = FeedBarrier{}
+	mi := &file_internal_protocol_feed_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedBarrier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedBarrier) ProtoMessage() {}
+
+func (x *FeedBarrier) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_feed_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedBarrier.ProtoReflect.Descriptor instead.
+func (*FeedBarrier) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_feed_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FeedBarrier) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *FeedBarrier) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *FeedBarrier) GetResumeRevision() uint64 {
+	if x != nil {
+		return x.ResumeRevision
+	}
+	return 0
+}
+
 // ReadFeedRequest asks for the events that follow position, or only for the feed's state if that is absent.
 type ReadFeedRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -437,14 +520,16 @@ type ReadFeedRequest struct {
 	Mark *Mark `protobuf:"bytes,7,opt,name=mark,proto3" json:"mark,omitempty"`
 	// With checks_history, a random ID under which the coordinator remembers the positions that it has verified or
 	// returned. It accepts no other expired position.
-	ReaderId      uint64 `protobuf:"fixed64,8,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
+	ReaderId uint64 `protobuf:"fixed64,8,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
+	// If not 0, lowers the number of events in a page.
+	MaxEventCount uint32 `protobuf:"varint,9,opt,name=max_event_count,json=maxEventCount,proto3" json:"max_event_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_internal_protocol_feed_proto_msgTypes[5]
+	mi := &file_internal_protocol_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +541,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feed_proto_msgTypes[5]
+	mi := &file_internal_protocol_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +554,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feed_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadFeedRequest) GetBucket() string {
@@ -528,6 +613,13 @@ func (x *ReadFeedRequest) GetReaderId() uint64 {
 	return 0
 }
 
+func (x *ReadFeedRequest) GetMaxEventCount() uint32 {
+	if x != nil {
+		return x.MaxEventCount
+	}
+	return 0
+}
+
 type ReadFeedResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -535,14 +627,17 @@ type ReadFeedResponse struct {
 	// Consecutive events from the requested position on, as many as fit in a page.
 	Events []*FeedEvent `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
 	// With checks_history, the last entry that had applied when feed was read, without a cluster ID.
-	Mark          *Mark `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mark *Mark `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
+	// As in CellState and QueryResult.
+	ResumeRevision  uint64 `protobuf:"varint,5,opt,name=resume_revision,json=resumeRevision,proto3" json:"resume_revision,omitempty"`
+	UnreadableSlots []byte `protobuf:"bytes,6,opt,name=unreadable_slots,json=unreadableSlots,proto3" json:"unreadable_slots,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_internal_protocol_feed_proto_msgTypes[6]
+	mi := &file_internal_protocol_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +649,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feed_proto_msgTypes[6]
+	mi := &file_internal_protocol_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +662,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feed_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadFeedResponse) GetClusterId() ClusterID {
@@ -598,6 +693,20 @@ func (x *ReadFeedResponse) GetMark() *Mark {
 	return nil
 }
 
+func (x *ReadFeedResponse) GetResumeRevision() uint64 {
+	if x != nil {
+		return x.ResumeRevision
+	}
+	return 0
+}
+
+func (x *ReadFeedResponse) GetUnreadableSlots() []byte {
+	if x != nil {
+		return x.UnreadableSlots
+	}
+	return nil
+}
+
 var File_internal_protocol_feed_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_feed_proto_rawDesc = "" +
@@ -612,7 +721,7 @@ const file_internal_protocol_feed_proto_rawDesc = "" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"B\n" +
 	"\fFeedPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\aR\x06digest\"\xa8\x02\n" +
+	"\x06digest\x18\x02 \x01(\aR\x06digest\"\xc5\x02\n" +
 	"\x04Feed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\x12\x1b\n" +
@@ -622,13 +731,19 @@ const file_internal_protocol_feed_proto_rawDesc = "" +
 	"\vadded_bytes\x18\x06 \x01(\x04R\n" +
 	"addedBytes\x12#\n" +
 	"\rremoved_bytes\x18\a \x01(\x04R\fremovedBytes\x12\"\n" +
-	"\rtrim_log_time\x18\b \x01(\x03R\vtrimLogTime\"\xb4\x01\n" +
+	"\rtrim_log_time\x18\b \x01(\x03R\vtrimLogTime\x12\x1b\n" +
+	"\torigin_id\x18\t \x01(\x04R\boriginId\"\xe8\x01\n" +
 	"\tFeedEvent\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.zalstore.v1.FeedEventKindR\x04kind\x12+\n" +
 	"\x06object\x18\x02 \x01(\v2\x13.zalstore.v1.ObjectR\x06object\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x19\n" +
 	"\blog_time\x18\x04 \x01(\x03R\alogTime\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\aR\x06digest\"\xb0\x02\n" +
+	"\x06digest\x18\x05 \x01(\aR\x06digest\x122\n" +
+	"\abarrier\x18\x06 \x01(\v2\x18.zalstore.v1.FeedBarrierR\abarrier\"f\n" +
+	"\vFeedBarrier\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
+	"\x0fresume_revision\x18\x03 \x01(\x04R\x0eresumeRevision\"\xd8\x02\n" +
 	"\x0fReadFeedRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1d\n" +
 	"\n" +
@@ -638,19 +753,23 @@ const file_internal_protocol_feed_proto_rawDesc = "" +
 	"\x11supported_version\x18\x05 \x01(\rR\x10supportedVersion\x12%\n" +
 	"\x0echecks_history\x18\x06 \x01(\bR\rchecksHistory\x12%\n" +
 	"\x04mark\x18\a \x01(\v2\x11.zalstore.v1.MarkR\x04mark\x12\x1b\n" +
-	"\treader_id\x18\b \x01(\x06R\breaderId\"\xaf\x01\n" +
+	"\treader_id\x18\b \x01(\x06R\breaderId\x12&\n" +
+	"\x0fmax_event_count\x18\t \x01(\rR\rmaxEventCount\"\x83\x02\n" +
 	"\x10ReadFeedResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12%\n" +
 	"\x04feed\x18\x02 \x01(\v2\x11.zalstore.v1.FeedR\x04feed\x12.\n" +
 	"\x06events\x18\x03 \x03(\v2\x16.zalstore.v1.FeedEventR\x06events\x12%\n" +
-	"\x04mark\x18\x04 \x01(\v2\x11.zalstore.v1.MarkR\x04mark*p\n" +
+	"\x04mark\x18\x04 \x01(\v2\x11.zalstore.v1.MarkR\x04mark\x12'\n" +
+	"\x0fresume_revision\x18\x05 \x01(\x04R\x0eresumeRevision\x12)\n" +
+	"\x10unreadable_slots\x18\x06 \x01(\fR\x0funreadableSlots*\x82\x01\n" +
 	"\rFeedEventKind\x12\f\n" +
 	"\bFEED_PUT\x10\x00\x12\x0f\n" +
 	"\vFEED_DELETE\x10\x01\x12\r\n" +
 	"\tFEED_TAGS\x10\x02\x12\x17\n" +
 	"\x13FEED_DELETE_VERSION\x10\x03\x12\x18\n" +
-	"\x14FEED_NONCURRENT_TAGS\x10\x04B/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	"\x14FEED_NONCURRENT_TAGS\x10\x04\x12\x10\n" +
+	"\fFEED_BARRIER\x10\x05B/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_feed_proto_rawDescOnce sync.Once
@@ -665,7 +784,7 @@ func file_internal_protocol_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_protocol_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_protocol_feed_proto_goTypes = []any{
 	(FeedEventKind)(0),       // 0: zalstore.v1.FeedEventKind
 	(*EnableFeed)(nil),       // 1: zalstore.v1.EnableFeed
@@ -673,26 +792,28 @@ var file_internal_protocol_feed_proto_goTypes = []any{
 	(*FeedPosition)(nil),     // 3: zalstore.v1.FeedPosition
 	(*Feed)(nil),             // 4: zalstore.v1.Feed
 	(*FeedEvent)(nil),        // 5: zalstore.v1.FeedEvent
-	(*ReadFeedRequest)(nil),  // 6: zalstore.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil), // 7: zalstore.v1.ReadFeedResponse
-	(*Object)(nil),           // 8: zalstore.v1.Object
-	(*Mark)(nil),             // 9: zalstore.v1.Mark
+	(*FeedBarrier)(nil),      // 6: zalstore.v1.FeedBarrier
+	(*ReadFeedRequest)(nil),  // 7: zalstore.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil), // 8: zalstore.v1.ReadFeedResponse
+	(*Object)(nil),           // 9: zalstore.v1.Object
+	(*Mark)(nil),             // 10: zalstore.v1.Mark
 }
 var file_internal_protocol_feed_proto_depIdxs = []int32{
-	3, // 0: zalstore.v1.Feed.start:type_name -> zalstore.v1.FeedPosition
-	3, // 1: zalstore.v1.Feed.end:type_name -> zalstore.v1.FeedPosition
-	0, // 2: zalstore.v1.FeedEvent.kind:type_name -> zalstore.v1.FeedEventKind
-	8, // 3: zalstore.v1.FeedEvent.object:type_name -> zalstore.v1.Object
-	3, // 4: zalstore.v1.ReadFeedRequest.position:type_name -> zalstore.v1.FeedPosition
-	9, // 5: zalstore.v1.ReadFeedRequest.mark:type_name -> zalstore.v1.Mark
-	4, // 6: zalstore.v1.ReadFeedResponse.feed:type_name -> zalstore.v1.Feed
-	5, // 7: zalstore.v1.ReadFeedResponse.events:type_name -> zalstore.v1.FeedEvent
-	9, // 8: zalstore.v1.ReadFeedResponse.mark:type_name -> zalstore.v1.Mark
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	3,  // 0: zalstore.v1.Feed.start:type_name -> zalstore.v1.FeedPosition
+	3,  // 1: zalstore.v1.Feed.end:type_name -> zalstore.v1.FeedPosition
+	0,  // 2: zalstore.v1.FeedEvent.kind:type_name -> zalstore.v1.FeedEventKind
+	9,  // 3: zalstore.v1.FeedEvent.object:type_name -> zalstore.v1.Object
+	6,  // 4: zalstore.v1.FeedEvent.barrier:type_name -> zalstore.v1.FeedBarrier
+	3,  // 5: zalstore.v1.ReadFeedRequest.position:type_name -> zalstore.v1.FeedPosition
+	10, // 6: zalstore.v1.ReadFeedRequest.mark:type_name -> zalstore.v1.Mark
+	4,  // 7: zalstore.v1.ReadFeedResponse.feed:type_name -> zalstore.v1.Feed
+	5,  // 8: zalstore.v1.ReadFeedResponse.events:type_name -> zalstore.v1.FeedEvent
+	10, // 9: zalstore.v1.ReadFeedResponse.mark:type_name -> zalstore.v1.Mark
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_feed_proto_init() }
@@ -707,7 +828,7 @@ func file_internal_protocol_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_feed_proto_rawDesc), len(file_internal_protocol_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -87,6 +87,7 @@ func (m *Feed) CloneVT() *Feed {
 	r.AddedBytes = m.AddedBytes
 	r.RemovedBytes = m.RemovedBytes
 	r.TrimLogTime = m.TrimLogTime
+	r.OriginId = m.OriginId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -108,6 +109,7 @@ func (m *FeedEvent) CloneVT() *FeedEvent {
 	r.UnixMs = m.UnixMs
 	r.LogTime = m.LogTime
 	r.Digest = m.Digest
+	r.Barrier = m.Barrier.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -116,6 +118,25 @@ func (m *FeedEvent) CloneVT() *FeedEvent {
 }
 
 func (m *FeedEvent) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *FeedBarrier) CloneVT() *FeedBarrier {
+	if m == nil {
+		return (*FeedBarrier)(nil)
+	}
+	r := new(FeedBarrier)
+	r.Cell = m.Cell
+	r.Sequence = m.Sequence
+	r.ResumeRevision = m.ResumeRevision
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *FeedBarrier) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -132,6 +153,7 @@ func (m *ReadFeedRequest) CloneVT() *ReadFeedRequest {
 	r.ChecksHistory = m.ChecksHistory
 	r.Mark = m.Mark.CloneVT()
 	r.ReaderId = m.ReaderId
+	r.MaxEventCount = m.MaxEventCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -151,12 +173,18 @@ func (m *ReadFeedResponse) CloneVT() *ReadFeedResponse {
 	r.ClusterId = m.ClusterId
 	r.Feed = m.Feed.CloneVT()
 	r.Mark = m.Mark.CloneVT()
+	r.ResumeRevision = m.ResumeRevision
 	if rhs := m.Events; rhs != nil {
 		tmpContainer := make([]*FeedEvent, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Events = tmpContainer
+	}
+	if rhs := m.UnreadableSlots; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UnreadableSlots = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -265,6 +293,9 @@ func (this *Feed) EqualVT(that *Feed) bool {
 	if this.TrimLogTime != that.TrimLogTime {
 		return false
 	}
+	if this.OriginId != that.OriginId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -296,11 +327,39 @@ func (this *FeedEvent) EqualVT(that *FeedEvent) bool {
 	if this.Digest != that.Digest {
 		return false
 	}
+	if !this.Barrier.EqualVT(that.Barrier) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *FeedEvent) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*FeedEvent)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *FeedBarrier) EqualVT(that *FeedBarrier) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Cell != that.Cell {
+		return false
+	}
+	if this.Sequence != that.Sequence {
+		return false
+	}
+	if this.ResumeRevision != that.ResumeRevision {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *FeedBarrier) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*FeedBarrier)
 	if !ok {
 		return false
 	}
@@ -334,6 +393,9 @@ func (this *ReadFeedRequest) EqualVT(that *ReadFeedRequest) bool {
 		return false
 	}
 	if this.ReaderId != that.ReaderId {
+		return false
+	}
+	if this.MaxEventCount != that.MaxEventCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -376,6 +438,12 @@ func (this *ReadFeedResponse) EqualVT(that *ReadFeedResponse) bool {
 		}
 	}
 	if !this.Mark.EqualVT(that.Mark) {
+		return false
+	}
+	if this.ResumeRevision != that.ResumeRevision {
+		return false
+	}
+	if string(this.UnreadableSlots) != string(that.UnreadableSlots) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -552,6 +620,11 @@ func (m *Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OriginId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginId))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.TrimLogTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimLogTime))
 		i--
@@ -635,6 +708,16 @@ func (m *FeedEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Barrier != nil {
+		size, err := m.Barrier.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.Digest != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Digest))
@@ -663,6 +746,54 @@ func (m *FeedEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Kind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *FeedBarrier) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *FeedBarrier) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FeedBarrier) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResumeRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeRevision))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Sequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Cell != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cell))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -698,6 +829,11 @@ func (m *ReadFeedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxEventCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxEventCount))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.ReaderId != 0 {
 		i -= 8
@@ -790,6 +926,18 @@ func (m *ReadFeedResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnreadableSlots) > 0 {
+		i -= len(m.UnreadableSlots)
+		copy(dAtA[i:], m.UnreadableSlots)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreadableSlots)))
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.ResumeRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeRevision))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Mark != nil {
 		size, err := m.Mark.MarshalToSizedBufferVT(dAtA[:i])
@@ -914,6 +1062,9 @@ func (m *Feed) SizeVT() (n int) {
 	if m.TrimLogTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrimLogTime))
 	}
+	if m.OriginId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -939,6 +1090,29 @@ func (m *FeedEvent) SizeVT() (n int) {
 	}
 	if m.Digest != 0 {
 		n += 5
+	}
+	if m.Barrier != nil {
+		l = m.Barrier.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *FeedBarrier) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Cell != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cell))
+	}
+	if m.Sequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
+	if m.ResumeRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumeRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -977,6 +1151,9 @@ func (m *ReadFeedRequest) SizeVT() (n int) {
 	if m.ReaderId != 0 {
 		n += 9
 	}
+	if m.MaxEventCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxEventCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1002,6 +1179,13 @@ func (m *ReadFeedResponse) SizeVT() (n int) {
 	}
 	if m.Mark != nil {
 		l = m.Mark.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ResumeRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumeRevision))
+	}
+	l = len(m.UnreadableSlots)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1507,6 +1691,25 @@ func (m *Feed) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginId", wireType)
+			}
+			m.OriginId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1661,6 +1864,150 @@ func (m *FeedEvent) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Digest = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Barrier", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Barrier == nil {
+				m.Barrier = &FeedBarrier{}
+			}
+			if err := m.Barrier.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *FeedBarrier) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: FeedBarrier: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: FeedBarrier: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cell", wireType)
+			}
+			m.Cell = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cell |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeRevision", wireType)
+			}
+			m.ResumeRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumeRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1894,6 +2241,25 @@ func (m *ReadFeedRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReaderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxEventCount", wireType)
+			}
+			m.MaxEventCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxEventCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2059,6 +2425,59 @@ func (m *ReadFeedResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Mark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeRevision", wireType)
+			}
+			m.ResumeRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumeRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableSlots", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreadableSlots = append(m.UnreadableSlots[:0], dAtA[iNdEx:postIndex]...)
+			if m.UnreadableSlots == nil {
+				m.UnreadableSlots = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -315,7 +315,9 @@ type SlotOffer struct {
 	DataKeyGeneration  uint32                 `protobuf:"varint,8,opt,name=data_key_generation,json=dataKeyGeneration,proto3" json:"data_key_generation,omitempty"`
 	SettingsRevision   uint64                 `protobuf:"varint,9,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
 	// No version that the slots have had and lost has a later date.
-	UnixMs        int64 `protobuf:"varint,10,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,10,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// One for each feed that has had events.
+	FeedEnds      []*FeedEnd `protobuf:"bytes,11,rep,name=feed_ends,json=feedEnds,proto3" json:"feed_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +422,66 @@ func (x *SlotOffer) GetUnixMs() int64 {
 	return 0
 }
 
+func (x *SlotOffer) GetFeedEnds() []*FeedEnd {
+	if x != nil {
+		return x.FeedEnds
+	}
+	return nil
+}
+
+// FeedEnd is the number of events that a cell has recorded in the feed for which Feed.GetSharedID returns shared_id.
+type FeedEnd struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SharedId      uint64                 `protobuf:"varint,1,opt,name=shared_id,json=sharedId,proto3" json:"shared_id,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedEnd) Reset() {
+	*x = FeedEnd{}
+	mi := &file_internal_protocol_moves_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedEnd) ProtoMessage() {}
+
+func (x *FeedEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_moves_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedEnd.ProtoReflect.Descriptor instead.
+func (*FeedEnd) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FeedEnd) GetSharedId() uint64 {
+	if x != nil {
+		return x.SharedId
+	}
+	return 0
+}
+
+func (x *FeedEnd) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 // MoveCommand is one step of a move.
 type MoveCommand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -447,7 +509,7 @@ type MoveCommand struct {
 
 func (x *MoveCommand) Reset() {
 	*x = MoveCommand{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[4]
+	mi := &file_internal_protocol_moves_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +521,7 @@ func (x *MoveCommand) String() string {
 func (*MoveCommand) ProtoMessage() {}
 
 func (x *MoveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[4]
+	mi := &file_internal_protocol_moves_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +534,7 @@ func (x *MoveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveCommand.ProtoReflect.Descriptor instead.
 func (*MoveCommand) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MoveCommand) GetMoveId() uint64 {
@@ -693,7 +755,7 @@ type BeginMove struct {
 
 func (x *BeginMove) Reset() {
 	*x = BeginMove{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[5]
+	mi := &file_internal_protocol_moves_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +767,7 @@ func (x *BeginMove) String() string {
 func (*BeginMove) ProtoMessage() {}
 
 func (x *BeginMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[5]
+	mi := &file_internal_protocol_moves_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +780,7 @@ func (x *BeginMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMove.ProtoReflect.Descriptor instead.
 func (*BeginMove) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BeginMove) GetSlots() []byte {
@@ -747,7 +809,7 @@ type MoveItem struct {
 
 func (x *MoveItem) Reset() {
 	*x = MoveItem{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[6]
+	mi := &file_internal_protocol_moves_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +821,7 @@ func (x *MoveItem) String() string {
 func (*MoveItem) ProtoMessage() {}
 
 func (x *MoveItem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[6]
+	mi := &file_internal_protocol_moves_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +834,7 @@ func (x *MoveItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveItem.ProtoReflect.Descriptor instead.
 func (*MoveItem) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MoveItem) GetBucket() string {
@@ -819,7 +881,7 @@ type ImportCommand struct {
 
 func (x *ImportCommand) Reset() {
 	*x = ImportCommand{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[7]
+	mi := &file_internal_protocol_moves_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +893,7 @@ func (x *ImportCommand) String() string {
 func (*ImportCommand) ProtoMessage() {}
 
 func (x *ImportCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[7]
+	mi := &file_internal_protocol_moves_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +906,7 @@ func (x *ImportCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCommand.ProtoReflect.Descriptor instead.
 func (*ImportCommand) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ImportCommand) GetMoveId() uint64 {
@@ -1009,7 +1071,7 @@ type ImportedChunk struct {
 
 func (x *ImportedChunk) Reset() {
 	*x = ImportedChunk{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[8]
+	mi := &file_internal_protocol_moves_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1083,7 @@ func (x *ImportedChunk) String() string {
 func (*ImportedChunk) ProtoMessage() {}
 
 func (x *ImportedChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[8]
+	mi := &file_internal_protocol_moves_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1096,7 @@ func (x *ImportedChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportedChunk.ProtoReflect.Descriptor instead.
 func (*ImportedChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ImportedChunk) GetMoveId() uint64 {
@@ -1069,7 +1131,7 @@ type PutUpload struct {
 
 func (x *PutUpload) Reset() {
 	*x = PutUpload{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[9]
+	mi := &file_internal_protocol_moves_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1143,7 @@ func (x *PutUpload) String() string {
 func (*PutUpload) ProtoMessage() {}
 
 func (x *PutUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[9]
+	mi := &file_internal_protocol_moves_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1156,7 @@ func (x *PutUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutUpload.ProtoReflect.Descriptor instead.
 func (*PutUpload) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PutUpload) GetUpload() *MovedUpload {
@@ -1122,7 +1184,7 @@ type AdvanceImport struct {
 
 func (x *AdvanceImport) Reset() {
 	*x = AdvanceImport{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[10]
+	mi := &file_internal_protocol_moves_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1196,7 @@ func (x *AdvanceImport) String() string {
 func (*AdvanceImport) ProtoMessage() {}
 
 func (x *AdvanceImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[10]
+	mi := &file_internal_protocol_moves_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1209,7 @@ func (x *AdvanceImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceImport.ProtoReflect.Descriptor instead.
 func (*AdvanceImport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AdvanceImport) GetStart() *ImportProgress {
@@ -1176,7 +1238,7 @@ type VersionIdentity struct {
 
 func (x *VersionIdentity) Reset() {
 	*x = VersionIdentity{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[11]
+	mi := &file_internal_protocol_moves_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1250,7 @@ func (x *VersionIdentity) String() string {
 func (*VersionIdentity) ProtoMessage() {}
 
 func (x *VersionIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[11]
+	mi := &file_internal_protocol_moves_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1263,7 @@ func (x *VersionIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionIdentity.ProtoReflect.Descriptor instead.
 func (*VersionIdentity) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VersionIdentity) GetVersionId() string {
@@ -1232,7 +1294,7 @@ type MovedVersion struct {
 
 func (x *MovedVersion) Reset() {
 	*x = MovedVersion{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[12]
+	mi := &file_internal_protocol_moves_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1306,7 @@ func (x *MovedVersion) String() string {
 func (*MovedVersion) ProtoMessage() {}
 
 func (x *MovedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[12]
+	mi := &file_internal_protocol_moves_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1319,7 @@ func (x *MovedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedVersion.ProtoReflect.Descriptor instead.
 func (*MovedVersion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MovedVersion) GetIdentity() *VersionIdentity {
@@ -1300,7 +1362,7 @@ type MovedChunk struct {
 
 func (x *MovedChunk) Reset() {
 	*x = MovedChunk{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[13]
+	mi := &file_internal_protocol_moves_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1374,7 @@ func (x *MovedChunk) String() string {
 func (*MovedChunk) ProtoMessage() {}
 
 func (x *MovedChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[13]
+	mi := &file_internal_protocol_moves_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1387,7 @@ func (x *MovedChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedChunk.ProtoReflect.Descriptor instead.
 func (*MovedChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MovedChunk) GetChunk() *Chunk {
@@ -1358,7 +1420,7 @@ type MovedUpload struct {
 
 func (x *MovedUpload) Reset() {
 	*x = MovedUpload{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[14]
+	mi := &file_internal_protocol_moves_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1432,7 @@ func (x *MovedUpload) String() string {
 func (*MovedUpload) ProtoMessage() {}
 
 func (x *MovedUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[14]
+	mi := &file_internal_protocol_moves_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1445,7 @@ func (x *MovedUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedUpload.ProtoReflect.Descriptor instead.
 func (*MovedUpload) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MovedUpload) GetRow() []byte {
@@ -1427,7 +1489,7 @@ type MovedPart struct {
 
 func (x *MovedPart) Reset() {
 	*x = MovedPart{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[15]
+	mi := &file_internal_protocol_moves_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1501,7 @@ func (x *MovedPart) String() string {
 func (*MovedPart) ProtoMessage() {}
 
 func (x *MovedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[15]
+	mi := &file_internal_protocol_moves_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1514,7 @@ func (x *MovedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedPart.ProtoReflect.Descriptor instead.
 func (*MovedPart) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MovedPart) GetDescription() *Part {
@@ -1499,7 +1561,7 @@ type ItemRows struct {
 
 func (x *ItemRows) Reset() {
 	*x = ItemRows{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[16]
+	mi := &file_internal_protocol_moves_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1573,7 @@ func (x *ItemRows) String() string {
 func (*ItemRows) ProtoMessage() {}
 
 func (x *ItemRows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[16]
+	mi := &file_internal_protocol_moves_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1586,7 @@ func (x *ItemRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemRows.ProtoReflect.Descriptor instead.
 func (*ItemRows) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ItemRows) GetVersions() []*MovedVersion {
@@ -1566,7 +1628,7 @@ type ReadItemsRequest struct {
 
 func (x *ReadItemsRequest) Reset() {
 	*x = ReadItemsRequest{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[17]
+	mi := &file_internal_protocol_moves_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1640,7 @@ func (x *ReadItemsRequest) String() string {
 func (*ReadItemsRequest) ProtoMessage() {}
 
 func (x *ReadItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[17]
+	mi := &file_internal_protocol_moves_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1653,7 @@ func (x *ReadItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadItemsRequest.ProtoReflect.Descriptor instead.
 func (*ReadItemsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadItemsRequest) GetItems() []*MoveItem {
@@ -1620,7 +1682,7 @@ type ItemRowsPage struct {
 
 func (x *ItemRowsPage) Reset() {
 	*x = ItemRowsPage{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[18]
+	mi := &file_internal_protocol_moves_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1694,7 @@ func (x *ItemRowsPage) String() string {
 func (*ItemRowsPage) ProtoMessage() {}
 
 func (x *ItemRowsPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[18]
+	mi := &file_internal_protocol_moves_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1707,7 @@ func (x *ItemRowsPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemRowsPage.ProtoReflect.Descriptor instead.
 func (*ItemRowsPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ItemRowsPage) GetRows() []*ItemRows {
@@ -1677,7 +1739,7 @@ type ListItemsRequest struct {
 
 func (x *ListItemsRequest) Reset() {
 	*x = ListItemsRequest{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[19]
+	mi := &file_internal_protocol_moves_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1751,7 @@ func (x *ListItemsRequest) String() string {
 func (*ListItemsRequest) ProtoMessage() {}
 
 func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[19]
+	mi := &file_internal_protocol_moves_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1764,7 @@ func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsRequest.ProtoReflect.Descriptor instead.
 func (*ListItemsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListItemsRequest) GetMoveId() uint64 {
@@ -1770,7 +1832,7 @@ type ItemPage struct {
 
 func (x *ItemPage) Reset() {
 	*x = ItemPage{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[20]
+	mi := &file_internal_protocol_moves_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1844,7 @@ func (x *ItemPage) String() string {
 func (*ItemPage) ProtoMessage() {}
 
 func (x *ItemPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[20]
+	mi := &file_internal_protocol_moves_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1857,7 @@ func (x *ItemPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemPage.ProtoReflect.Descriptor instead.
 func (*ItemPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ItemPage) GetItems() []*MoveItem {
@@ -1843,7 +1905,7 @@ type ListOutcomesRequest struct {
 
 func (x *ListOutcomesRequest) Reset() {
 	*x = ListOutcomesRequest{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[21]
+	mi := &file_internal_protocol_moves_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1917,7 @@ func (x *ListOutcomesRequest) String() string {
 func (*ListOutcomesRequest) ProtoMessage() {}
 
 func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[21]
+	mi := &file_internal_protocol_moves_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1930,7 @@ func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ListOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListOutcomesRequest) GetMoveId() uint64 {
@@ -1898,7 +1960,7 @@ type OutcomePage struct {
 
 func (x *OutcomePage) Reset() {
 	*x = OutcomePage{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[22]
+	mi := &file_internal_protocol_moves_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1972,7 @@ func (x *OutcomePage) String() string {
 func (*OutcomePage) ProtoMessage() {}
 
 func (x *OutcomePage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[22]
+	mi := &file_internal_protocol_moves_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +1985,7 @@ func (x *OutcomePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomePage.ProtoReflect.Descriptor instead.
 func (*OutcomePage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OutcomePage) GetStart() uint64 {
@@ -1967,7 +2029,7 @@ type MovedOutcome struct {
 
 func (x *MovedOutcome) Reset() {
 	*x = MovedOutcome{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[23]
+	mi := &file_internal_protocol_moves_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2041,7 @@ func (x *MovedOutcome) String() string {
 func (*MovedOutcome) ProtoMessage() {}
 
 func (x *MovedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[23]
+	mi := &file_internal_protocol_moves_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2054,7 @@ func (x *MovedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedOutcome.ProtoReflect.Descriptor instead.
 func (*MovedOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MovedOutcome) GetRequestId() []byte {
@@ -2026,7 +2088,7 @@ type MoveStateRequest struct {
 
 func (x *MoveStateRequest) Reset() {
 	*x = MoveStateRequest{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[24]
+	mi := &file_internal_protocol_moves_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2100,7 @@ func (x *MoveStateRequest) String() string {
 func (*MoveStateRequest) ProtoMessage() {}
 
 func (x *MoveStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[24]
+	mi := &file_internal_protocol_moves_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2113,7 @@ func (x *MoveStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStateRequest.ProtoReflect.Descriptor instead.
 func (*MoveStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveStateRequest) GetNeedsMarks() bool {
@@ -2075,7 +2137,7 @@ type MoveState struct {
 
 func (x *MoveState) Reset() {
 	*x = MoveState{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[25]
+	mi := &file_internal_protocol_moves_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2149,7 @@ func (x *MoveState) String() string {
 func (*MoveState) ProtoMessage() {}
 
 func (x *MoveState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[25]
+	mi := &file_internal_protocol_moves_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2162,7 @@ func (x *MoveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveState.ProtoReflect.Descriptor instead.
 func (*MoveState) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MoveState) GetCell() uint32 {
@@ -2140,7 +2202,7 @@ type RaiseTermRequest struct {
 
 func (x *RaiseTermRequest) Reset() {
 	*x = RaiseTermRequest{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[26]
+	mi := &file_internal_protocol_moves_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2214,7 @@ func (x *RaiseTermRequest) String() string {
 func (*RaiseTermRequest) ProtoMessage() {}
 
 func (x *RaiseTermRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[26]
+	mi := &file_internal_protocol_moves_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2227,7 @@ func (x *RaiseTermRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseTermRequest.ProtoReflect.Descriptor instead.
 func (*RaiseTermRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RaiseTermRequest) GetTerm() uint64 {
@@ -2184,7 +2246,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_internal_protocol_moves_proto_msgTypes[27]
+	mi := &file_internal_protocol_moves_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2258,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_moves_proto_msgTypes[27]
+	mi := &file_internal_protocol_moves_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2271,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_moves_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HandOverRequest) GetMoveId() uint64 {
@@ -2249,7 +2311,7 @@ const file_internal_protocol_moves_proto_rawDesc = "" +
 	"\x10is_scan_complete\x18\x02 \x01(\bR\x0eisScanComplete\x12)\n" +
 	"\x10journal_position\x18\x03 \x01(\x04R\x0fjournalPosition\x12)\n" +
 	"\x10outcome_position\x18\x04 \x01(\x04R\x0foutcomePosition\x120\n" +
-	"\ascanned\x18\x05 \x01(\v2\x16.zalstore.v1.RowTotalsR\ascanned\"\xea\x02\n" +
+	"\ascanned\x18\x05 \x01(\v2\x16.zalstore.v1.RowTotalsR\ascanned\"\x9d\x03\n" +
 	"\tSlotOffer\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x1f\n" +
 	"\vjournal_end\x18\x02 \x01(\x04R\n" +
@@ -2263,7 +2325,11 @@ const file_internal_protocol_moves_proto_rawDesc = "" +
 	"\x13data_key_generation\x18\b \x01(\rR\x11dataKeyGeneration\x12+\n" +
 	"\x11settings_revision\x18\t \x01(\x04R\x10settingsRevision\x12\x17\n" +
 	"\aunix_ms\x18\n" +
-	" \x01(\x03R\x06unixMs\"\xc3\x04\n" +
+	" \x01(\x03R\x06unixMs\x121\n" +
+	"\tfeed_ends\x18\v \x03(\v2\x14.zalstore.v1.FeedEndR\bfeedEnds\"B\n" +
+	"\aFeedEnd\x12\x1b\n" +
+	"\tshared_id\x18\x01 \x01(\x04R\bsharedId\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xc3\x04\n" +
 	"\vMoveCommand\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x06R\x06moveId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12;\n" +
@@ -2405,82 +2471,84 @@ func file_internal_protocol_moves_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_moves_proto_rawDescData
 }
 
-var file_internal_protocol_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_protocol_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_protocol_moves_proto_goTypes = []any{
 	(*Move)(nil),                // 0: zalstore.v1.Move
 	(*RowTotals)(nil),           // 1: zalstore.v1.RowTotals
 	(*ImportProgress)(nil),      // 2: zalstore.v1.ImportProgress
 	(*SlotOffer)(nil),           // 3: zalstore.v1.SlotOffer
-	(*MoveCommand)(nil),         // 4: zalstore.v1.MoveCommand
-	(*BeginMove)(nil),           // 5: zalstore.v1.BeginMove
-	(*MoveItem)(nil),            // 6: zalstore.v1.MoveItem
-	(*ImportCommand)(nil),       // 7: zalstore.v1.ImportCommand
-	(*ImportedChunk)(nil),       // 8: zalstore.v1.ImportedChunk
-	(*PutUpload)(nil),           // 9: zalstore.v1.PutUpload
-	(*AdvanceImport)(nil),       // 10: zalstore.v1.AdvanceImport
-	(*VersionIdentity)(nil),     // 11: zalstore.v1.VersionIdentity
-	(*MovedVersion)(nil),        // 12: zalstore.v1.MovedVersion
-	(*MovedChunk)(nil),          // 13: zalstore.v1.MovedChunk
-	(*MovedUpload)(nil),         // 14: zalstore.v1.MovedUpload
-	(*MovedPart)(nil),           // 15: zalstore.v1.MovedPart
-	(*ItemRows)(nil),            // 16: zalstore.v1.ItemRows
-	(*ReadItemsRequest)(nil),    // 17: zalstore.v1.ReadItemsRequest
-	(*ItemRowsPage)(nil),        // 18: zalstore.v1.ItemRowsPage
-	(*ListItemsRequest)(nil),    // 19: zalstore.v1.ListItemsRequest
-	(*ItemPage)(nil),            // 20: zalstore.v1.ItemPage
-	(*ListOutcomesRequest)(nil), // 21: zalstore.v1.ListOutcomesRequest
-	(*OutcomePage)(nil),         // 22: zalstore.v1.OutcomePage
-	(*MovedOutcome)(nil),        // 23: zalstore.v1.MovedOutcome
-	(*MoveStateRequest)(nil),    // 24: zalstore.v1.MoveStateRequest
-	(*MoveState)(nil),           // 25: zalstore.v1.MoveState
-	(*RaiseTermRequest)(nil),    // 26: zalstore.v1.RaiseTermRequest
-	(*HandOverRequest)(nil),     // 27: zalstore.v1.HandOverRequest
-	(SlotPhase)(0),              // 28: zalstore.v1.SlotPhase
-	(*SlotRange)(nil),           // 29: zalstore.v1.SlotRange
-	(*Chunk)(nil),               // 30: zalstore.v1.Chunk
-	(*Part)(nil),                // 31: zalstore.v1.Part
-	(*SlotTable)(nil),           // 32: zalstore.v1.SlotTable
+	(*FeedEnd)(nil),             // 4: zalstore.v1.FeedEnd
+	(*MoveCommand)(nil),         // 5: zalstore.v1.MoveCommand
+	(*BeginMove)(nil),           // 6: zalstore.v1.BeginMove
+	(*MoveItem)(nil),            // 7: zalstore.v1.MoveItem
+	(*ImportCommand)(nil),       // 8: zalstore.v1.ImportCommand
+	(*ImportedChunk)(nil),       // 9: zalstore.v1.ImportedChunk
+	(*PutUpload)(nil),           // 10: zalstore.v1.PutUpload
+	(*AdvanceImport)(nil),       // 11: zalstore.v1.AdvanceImport
+	(*VersionIdentity)(nil),     // 12: zalstore.v1.VersionIdentity
+	(*MovedVersion)(nil),        // 13: zalstore.v1.MovedVersion
+	(*MovedChunk)(nil),          // 14: zalstore.v1.MovedChunk
+	(*MovedUpload)(nil),         // 15: zalstore.v1.MovedUpload
+	(*MovedPart)(nil),           // 16: zalstore.v1.MovedPart
+	(*ItemRows)(nil),            // 17: zalstore.v1.ItemRows
+	(*ReadItemsRequest)(nil),    // 18: zalstore.v1.ReadItemsRequest
+	(*ItemRowsPage)(nil),        // 19: zalstore.v1.ItemRowsPage
+	(*ListItemsRequest)(nil),    // 20: zalstore.v1.ListItemsRequest
+	(*ItemPage)(nil),            // 21: zalstore.v1.ItemPage
+	(*ListOutcomesRequest)(nil), // 22: zalstore.v1.ListOutcomesRequest
+	(*OutcomePage)(nil),         // 23: zalstore.v1.OutcomePage
+	(*MovedOutcome)(nil),        // 24: zalstore.v1.MovedOutcome
+	(*MoveStateRequest)(nil),    // 25: zalstore.v1.MoveStateRequest
+	(*MoveState)(nil),           // 26: zalstore.v1.MoveState
+	(*RaiseTermRequest)(nil),    // 27: zalstore.v1.RaiseTermRequest
+	(*HandOverRequest)(nil),     // 28: zalstore.v1.HandOverRequest
+	(SlotPhase)(0),              // 29: zalstore.v1.SlotPhase
+	(*SlotRange)(nil),           // 30: zalstore.v1.SlotRange
+	(*Chunk)(nil),               // 31: zalstore.v1.Chunk
+	(*Part)(nil),                // 32: zalstore.v1.Part
+	(*SlotTable)(nil),           // 33: zalstore.v1.SlotTable
 }
 var file_internal_protocol_moves_proto_depIdxs = []int32{
-	28, // 0: zalstore.v1.Move.phase:type_name -> zalstore.v1.SlotPhase
+	29, // 0: zalstore.v1.Move.phase:type_name -> zalstore.v1.SlotPhase
 	3,  // 1: zalstore.v1.Move.offer:type_name -> zalstore.v1.SlotOffer
 	1,  // 2: zalstore.v1.Move.initial_rows:type_name -> zalstore.v1.RowTotals
 	2,  // 3: zalstore.v1.Move.progress:type_name -> zalstore.v1.ImportProgress
 	1,  // 4: zalstore.v1.ImportProgress.scanned:type_name -> zalstore.v1.RowTotals
-	5,  // 5: zalstore.v1.MoveCommand.begin_import:type_name -> zalstore.v1.BeginMove
-	5,  // 6: zalstore.v1.MoveCommand.begin_export:type_name -> zalstore.v1.BeginMove
-	1,  // 7: zalstore.v1.MoveCommand.add_initial_rows:type_name -> zalstore.v1.RowTotals
-	3,  // 8: zalstore.v1.MoveCommand.accept:type_name -> zalstore.v1.SlotOffer
-	29, // 9: zalstore.v1.MoveCommand.finish_drop:type_name -> zalstore.v1.SlotRange
-	6,  // 10: zalstore.v1.ImportCommand.item:type_name -> zalstore.v1.MoveItem
-	11, // 11: zalstore.v1.ImportCommand.remove_version:type_name -> zalstore.v1.VersionIdentity
-	9,  // 12: zalstore.v1.ImportCommand.put_upload:type_name -> zalstore.v1.PutUpload
-	15, // 13: zalstore.v1.ImportCommand.put_part:type_name -> zalstore.v1.MovedPart
-	22, // 14: zalstore.v1.ImportCommand.add_outcomes:type_name -> zalstore.v1.OutcomePage
-	10, // 15: zalstore.v1.ImportCommand.advance:type_name -> zalstore.v1.AdvanceImport
-	14, // 16: zalstore.v1.PutUpload.upload:type_name -> zalstore.v1.MovedUpload
-	2,  // 17: zalstore.v1.AdvanceImport.start:type_name -> zalstore.v1.ImportProgress
-	2,  // 18: zalstore.v1.AdvanceImport.end:type_name -> zalstore.v1.ImportProgress
-	11, // 19: zalstore.v1.MovedVersion.identity:type_name -> zalstore.v1.VersionIdentity
-	13, // 20: zalstore.v1.MovedVersion.chunk:type_name -> zalstore.v1.MovedChunk
-	30, // 21: zalstore.v1.MovedChunk.chunk:type_name -> zalstore.v1.Chunk
-	31, // 22: zalstore.v1.MovedPart.description:type_name -> zalstore.v1.Part
-	12, // 23: zalstore.v1.ItemRows.versions:type_name -> zalstore.v1.MovedVersion
-	14, // 24: zalstore.v1.ItemRows.upload:type_name -> zalstore.v1.MovedUpload
-	15, // 25: zalstore.v1.ItemRows.parts:type_name -> zalstore.v1.MovedPart
-	13, // 26: zalstore.v1.ItemRows.chunks:type_name -> zalstore.v1.MovedChunk
-	6,  // 27: zalstore.v1.ReadItemsRequest.items:type_name -> zalstore.v1.MoveItem
-	16, // 28: zalstore.v1.ItemRowsPage.rows:type_name -> zalstore.v1.ItemRows
-	6,  // 29: zalstore.v1.ItemPage.items:type_name -> zalstore.v1.MoveItem
-	1,  // 30: zalstore.v1.ItemPage.scanned:type_name -> zalstore.v1.RowTotals
-	23, // 31: zalstore.v1.OutcomePage.outcomes:type_name -> zalstore.v1.MovedOutcome
-	32, // 32: zalstore.v1.MoveState.slot_table:type_name -> zalstore.v1.SlotTable
-	0,  // 33: zalstore.v1.MoveState.move:type_name -> zalstore.v1.Move
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	4,  // 5: zalstore.v1.SlotOffer.feed_ends:type_name -> zalstore.v1.FeedEnd
+	6,  // 6: zalstore.v1.MoveCommand.begin_import:type_name -> zalstore.v1.BeginMove
+	6,  // 7: zalstore.v1.MoveCommand.begin_export:type_name -> zalstore.v1.BeginMove
+	1,  // 8: zalstore.v1.MoveCommand.add_initial_rows:type_name -> zalstore.v1.RowTotals
+	3,  // 9: zalstore.v1.MoveCommand.accept:type_name -> zalstore.v1.SlotOffer
+	30, // 10: zalstore.v1.MoveCommand.finish_drop:type_name -> zalstore.v1.SlotRange
+	7,  // 11: zalstore.v1.ImportCommand.item:type_name -> zalstore.v1.MoveItem
+	12, // 12: zalstore.v1.ImportCommand.remove_version:type_name -> zalstore.v1.VersionIdentity
+	10, // 13: zalstore.v1.ImportCommand.put_upload:type_name -> zalstore.v1.PutUpload
+	16, // 14: zalstore.v1.ImportCommand.put_part:type_name -> zalstore.v1.MovedPart
+	23, // 15: zalstore.v1.ImportCommand.add_outcomes:type_name -> zalstore.v1.OutcomePage
+	11, // 16: zalstore.v1.ImportCommand.advance:type_name -> zalstore.v1.AdvanceImport
+	15, // 17: zalstore.v1.PutUpload.upload:type_name -> zalstore.v1.MovedUpload
+	2,  // 18: zalstore.v1.AdvanceImport.start:type_name -> zalstore.v1.ImportProgress
+	2,  // 19: zalstore.v1.AdvanceImport.end:type_name -> zalstore.v1.ImportProgress
+	12, // 20: zalstore.v1.MovedVersion.identity:type_name -> zalstore.v1.VersionIdentity
+	14, // 21: zalstore.v1.MovedVersion.chunk:type_name -> zalstore.v1.MovedChunk
+	31, // 22: zalstore.v1.MovedChunk.chunk:type_name -> zalstore.v1.Chunk
+	32, // 23: zalstore.v1.MovedPart.description:type_name -> zalstore.v1.Part
+	13, // 24: zalstore.v1.ItemRows.versions:type_name -> zalstore.v1.MovedVersion
+	15, // 25: zalstore.v1.ItemRows.upload:type_name -> zalstore.v1.MovedUpload
+	16, // 26: zalstore.v1.ItemRows.parts:type_name -> zalstore.v1.MovedPart
+	14, // 27: zalstore.v1.ItemRows.chunks:type_name -> zalstore.v1.MovedChunk
+	7,  // 28: zalstore.v1.ReadItemsRequest.items:type_name -> zalstore.v1.MoveItem
+	17, // 29: zalstore.v1.ItemRowsPage.rows:type_name -> zalstore.v1.ItemRows
+	7,  // 30: zalstore.v1.ItemPage.items:type_name -> zalstore.v1.MoveItem
+	1,  // 31: zalstore.v1.ItemPage.scanned:type_name -> zalstore.v1.RowTotals
+	24, // 32: zalstore.v1.OutcomePage.outcomes:type_name -> zalstore.v1.MovedOutcome
+	33, // 33: zalstore.v1.MoveState.slot_table:type_name -> zalstore.v1.SlotTable
+	0,  // 34: zalstore.v1.MoveState.move:type_name -> zalstore.v1.Move
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_moves_proto_init() }
@@ -2490,7 +2558,7 @@ func file_internal_protocol_moves_proto_init() {
 	}
 	file_internal_protocol_slots_proto_init()
 	file_internal_protocol_types_proto_init()
-	file_internal_protocol_moves_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_protocol_moves_proto_msgTypes[5].OneofWrappers = []any{
 		(*MoveCommand_BeginImport)(nil),
 		(*MoveCommand_BeginExport)(nil),
 		(*MoveCommand_AddInitialRows)(nil),
@@ -2504,7 +2572,7 @@ func file_internal_protocol_moves_proto_init() {
 		(*MoveCommand_Cancel)(nil),
 		(*MoveCommand_FinishDrop)(nil),
 	}
-	file_internal_protocol_moves_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_protocol_moves_proto_msgTypes[8].OneofWrappers = []any{
 		(*ImportCommand_PutVersion)(nil),
 		(*ImportCommand_RemoveVersion)(nil),
 		(*ImportCommand_PutUpload)(nil),
@@ -2514,7 +2582,7 @@ func file_internal_protocol_moves_proto_init() {
 		(*ImportCommand_AddOutcomes)(nil),
 		(*ImportCommand_Advance)(nil),
 	}
-	file_internal_protocol_moves_proto_msgTypes[19].OneofWrappers = []any{
+	file_internal_protocol_moves_proto_msgTypes[20].OneofWrappers = []any{
 		(*ListItemsRequest_ScanCursor)(nil),
 		(*ListItemsRequest_JournalPosition)(nil),
 	}
@@ -2524,7 +2592,7 @@ func file_internal_protocol_moves_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_moves_proto_rawDesc), len(file_internal_protocol_moves_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

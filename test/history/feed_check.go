@@ -15,6 +15,7 @@ var ErrWrongFeed = errors.New("feed differs from the history")
 
 // Event is one change in a feed. Its Kind is KindPut, KindDelete, KindDeleteVersion or KindTag.
 type Event struct {
+	Cell      int    `json:"cell,omitempty"`
 	Sequence  int64  `json:"sequence"`
 	Kind      Kind   `json:"kind"`
 	Key       string `json:"key"`
@@ -33,8 +34,15 @@ type eventCause struct {
 type feedReplay struct {
 	configurations
 	// causes is indexed by the results of identifyCause.
-	causes       map[Event]*eventCause
-	keys         map[string]versionedState
+	causes map[Event]*eventCause
+	keys   map[string]versionedState
+	cells  map[int]*cellReplay
+	// endTime is the start of the last read that reached the end of the feed.
+	endTime time.Duration
+}
+
+// cellReplay is the state of the events of one cell, which are in the order of their changes. No slot may move.
+type cellReplay struct {
 	lastSequence int64
 	// minTime precedes the changes of all further events.
 	minTime time.Duration
@@ -59,6 +67,7 @@ func checkFeed(operations []Operation, prefix string) error {
 		configurations: collectConfigurations(operations),
 		causes:         collectCauses(operations, prefix),
 		keys:           make(map[string]versionedState),
+		cells:          make(map[int]*cellReplay),
 	}
 	var finalVersions []Version
 	for _, operation := range operations {
@@ -71,7 +80,7 @@ func checkFeed(operations []Operation, prefix string) error {
 			}
 		}
 		if operation.ReachesFeedEnd {
-			replay.minTime = max(replay.minTime, operation.CallTime)
+			replay.endTime = max(replay.endTime, operation.CallTime)
 		} else if operation.Kind == KindListVersions {
 			finalVersions = operation.Versions
 		}
@@ -127,12 +136,14 @@ func collectCauses(operations []Operation, prefix string) map[Event]*eventCause 
 }
 
 func (r *feedReplay) applyEvent(event Event) error {
-	if r.lastSequence++; event.Sequence != r.lastSequence {
-		return fmt.Errorf("does not have sequence %d", r.lastSequence)
+	cell := cmp.Or(r.cells[event.Cell], &cellReplay{})
+	r.cells[event.Cell], cell.minTime = cell, max(cell.minTime, r.endTime)
+	if cell.lastSequence++; event.Sequence != cell.lastSequence {
+		return fmt.Errorf("does not have sequence %d", cell.lastSequence)
 	}
 	state, version := r.keys[event.Key], storedVersion{id: cmp.Or(event.VersionID, nullVersionID), etag: event.ETag}
-	if changedKey := r.changedKey; changedKey != "" {
-		r.changedKey = ""
+	if changedKey := cell.changedKey; changedKey != "" {
+		cell.changedKey = ""
 		current := r.keys[changedKey].getCurrentObject()
 		describesCurrent := event.Kind == KindPut && version == current || event.Kind == KindDelete && current.etag == ""
 		if event.Key != changedKey || !describesCurrent {
@@ -148,7 +159,7 @@ func (r *feedReplay) applyEvent(event Event) error {
 		remaining := state.removeVersion(version.id)
 		next = keepIf(len(remaining.versions) < len(state.versions), remaining)
 		if event.Kind == KindDeleteVersion && remaining.getCurrentObject() != state.getCurrentObject() {
-			r.changedKey = event.Key
+			cell.changedKey = event.Key
 		}
 	default:
 		next = state.addVersion(version)
@@ -157,7 +168,7 @@ func (r *feedReplay) applyEvent(event Event) error {
 		return fmt.Errorf("cannot follow the versions %+v", state.versions)
 	}
 	r.keys[event.Key] = next[0]
-	return r.matchCause(event)
+	return r.matchCause(event, cell)
 }
 
 // getCurrentObject returns the zero value if a get would find no key.
@@ -168,7 +179,7 @@ func (s versionedState) getCurrentObject() storedVersion {
 	return s.versions[0]
 }
 
-func (r *feedReplay) matchCause(event Event) error {
+func (r *feedReplay) matchCause(event Event, cell *cellReplay) error {
 	cause := cmp.Or(
 		r.causes[identifyCause(event.Kind, event.Key, event.ETag, event.VersionID)],
 		r.causes[identifyCause(event.Kind, event.Key, event.ETag, "")],
@@ -181,10 +192,10 @@ func (r *feedReplay) matchCause(event Event) error {
 		return nil
 	case cause.eventCount > cause.maxCount:
 		return fmt.Errorf("has only %d requests that can have caused it", cause.maxCount)
-	case cause.latestTime < r.minTime:
-		return fmt.Errorf("follows a change or a read that began at %.6f, after %v", r.minTime.Seconds(), cause.first)
+	case cause.latestTime < cell.minTime:
+		return fmt.Errorf("follows a change or a read that began at %.6f, after %v", cell.minTime.Seconds(), cause.first)
 	}
-	r.minTime = max(r.minTime, cause.earliestTime)
+	cell.minTime = max(cell.minTime, cause.earliestTime)
 	return nil
 }
 

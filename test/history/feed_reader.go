@@ -69,7 +69,7 @@ func (f *FeedReader) readPage(ctx context.Context, store ClientStore, read *Oper
 	}
 	for _, event := range page.Events {
 		read.Events = append(read.Events, Event{
-			Sequence: event.Sequence, Kind: cmp.Or(eventKinds[event.Kind], Kind(event.Kind)),
+			Cell: event.Cell, Sequence: event.Sequence, Kind: cmp.Or(eventKinds[event.Kind], Kind(event.Kind)),
 			Key: event.Object.Key, ETag: event.Object.ETag, VersionID: string(event.Object.VersionID),
 		})
 	}

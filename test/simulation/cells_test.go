@@ -17,7 +17,7 @@ func TestRandomFaultsInSeveralCells(t *testing.T) {
 	longtest.SkipIfShort(t)
 	runSeeds(t, (*seedCount+15)/16, func(t *testing.T, seed uint64) map[string]int {
 		generated := generateScenario(seed)
-		generated.FurtherCellCount, generated.HasFaultyFormation, generated.UsesFeed = 2, false, false
+		generated.FurtherCellCount, generated.HasFaultyFormation = 2, false
 		// The operator's resumption of a sole coordinator is simulated only for cell 0.
 		generated.CoordinatorCount = 3
 		return runSimulation(t, generated, generated.settings, generated.random, func(s *simulation) error {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/base/manifest"
-	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/quorum"
 )
@@ -99,9 +98,6 @@ func checkAddition(found *cluster, joining *cell) (isListed bool, _ error) {
 
 // joinCluster changes only the new cell, and only if it can then be added.
 func joinCluster(ctx context.Context, home, joining *cell) error {
-	if err := home.checkSettingsSpanCells(ctx); err != nil {
-		return err
-	}
 	if home.report.RootKeyHash == 0 {
 		return errors.New("the cluster has no root key: run 'zalstore cluster-version raise'")
 	}
@@ -116,14 +112,6 @@ func joinCluster(ctx context.Context, home, joining *cell) error {
 		return err
 	}
 	return joining.readReport(ctx)
-}
-
-func (c *cell) checkSettingsSpanCells(ctx context.Context) error {
-	values, err := c.readSettings(ctx)
-	for _, record := range values.listRecords() {
-		err = cmp.Or(err, state.CheckSettingSpansCells(record.Key))
-	}
-	return err
 }
 
 // admitCell reconciles cells, of which none has lost anything.

@@ -110,7 +110,7 @@ func (m *mergedSettings) addCell(c *cell, other settings) error {
 // keepBucket adds the records of other that belong to a bucket.
 func (m *mergedSettings) keepBucket(name string, other settings) {
 	for _, key := range state.ListBucketSettingKeys(name) {
-		if value := other[string(key)]; value != nil && state.CheckSettingSpansCells(key) == nil {
+		if value := other[string(key)]; value != nil {
 			m.values[string(key)] = value
 		}
 	}

@@ -140,7 +140,7 @@ func (w *CursorWriter) deliverToPipe(ctx context.Context, page client.EventPage)
 	if w.received = page.Cursor; time.Since(w.receiveTime) > maxCursorDelay {
 		return w.SaveFinalCursor()
 	}
-	if w.savedEvent != nil && w.savedEvent.Sequence == w.lastEvent.Sequence {
+	if w.savedEvent != nil && w.savedEvent.Sequence == w.lastEvent.Sequence && w.savedEvent.Cell == w.lastEvent.Cell {
 		return w.saveState(w.savedEvent)
 	}
 	return w.saveState(nil)

@@ -45,7 +45,7 @@ func TestOnlyTheHomeCellChangesSettings(t *testing.T) {
 	runWithCells(t, 2, func(t *testing.T, f *fixture) {
 		requireCode(t, protocol.Code_WRONG_CELL, f.mutate(1, `create_bucket{bucket:"photos"}`))
 		require.NoError(t, f.mutate(0, `create_bucket{bucket:"photos"}`))
-		require.ErrorContains(t, f.mutate(0, `enable_feed{bucket:"photos"}`), "several cells")
+		requireCode(t, protocol.Code_WRONG_CELL, f.mutate(1, `enable_feed{bucket:"photos"}`))
 	})
 }
 
@@ -111,9 +111,6 @@ func TestAddedCellGetsAllSettings(t *testing.T) {
 func TestAdditionIsRefusedWithoutAChange(t *testing.T) {
 	runWithSeparateCells(t, 2, smallCell, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.mutate(0, `create_bucket{bucket:"photos"}`))
-		require.NoError(t, f.mutate(0, `enable_feed{bucket:"photos"}`))
-		require.ErrorContains(t, f.AddCell(t, 1), `"photos" cannot have a change feed`)
-		require.NoError(t, f.mutate(0, `disable_feed{bucket:"photos"}`))
 		require.NoError(t, f.mutate(1, `create_bucket{bucket:"other"}`))
 		require.ErrorContains(t, f.AddCell(t, 1), "has 1 buckets")
 		for cell := range 2 {

@@ -42,7 +42,11 @@ func (m *Machine) recordEvent(b *bucket, kind protocol.FeedEventKind, key string
 		}
 	}
 	event.Object.Key = key
+	m.appendEvent(b, event)
+}
 
+// appendEvent requires that b has a feed.
+func (m *Machine) appendEvent(b *bucket, event *protocol.FeedEvent) {
 	f := m.buckets.changeFeed(b)
 	value := m.batch.appendRecord(m.batch.scratch[:0], event)
 	f.End.Sequence, f.End.Digest = f.End.Sequence+1, schema.ChainDigest(f.End.Digest, value)

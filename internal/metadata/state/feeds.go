@@ -55,17 +55,21 @@ func (m *Machine) enableFeed(change *protocol.EnableFeed) *protocol.Outcome {
 			"size limits of all feeds would add up to %d bytes, expected at most %d GiB",
 			totalBytes, protocol.MaxTotalFeedBytes>>30)
 	}
-	m.buckets.totalFeedLimit = totalBytes
+	m.setFeedLimits(b, cmp.Or(change.RetentionSeconds, previous.RetentionSeconds), maxBytes)
+	return &protocol.Outcome{}
+}
+
+// setFeedLimits first creates the feed of b, unless it has one.
+func (m *Machine) setFeedLimits(b *bucket, retentionSeconds uint32, maxBytes uint64) {
 	if b.feed == nil {
 		start := &protocol.FeedPosition{Digest: uint32(m.unixMillis)}
 		b.feed = &feed{Feed: &protocol.Feed{Id: m.allocateID(), Start: start, End: start.CloneVT()}}
 	}
 	f := m.buckets.changeFeed(b)
-	f.RetentionSeconds, f.MaxBytes = cmp.Or(change.RetentionSeconds, previous.RetentionSeconds), maxBytes
-	if f.GetBytes() > 0 {
+	m.buckets.totalFeedLimit += maxBytes - f.MaxBytes
+	if f.RetentionSeconds, f.MaxBytes = retentionSeconds, maxBytes; f.GetBytes() > 0 {
 		m.scheduleTrim(b, m.logTime) // A limit may have fallen.
 	}
-	return &protocol.Outcome{}
 }
 
 func (m *Machine) disableFeed(change *protocol.DisableFeed) *protocol.Outcome {

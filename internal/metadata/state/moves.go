@@ -133,8 +133,6 @@ func (m *Machine) beginMove(
 		return newMoveRefusal("slots %v are not %s in cell %d", slots.Subtract(eligible), requiredPhase.FormatName(), cell)
 	case m.state.SuspendedLifecycleCount > 0:
 		return newMoveRefusal("cell %d has suspended lifecycle rules", cell)
-	case m.buckets.totalFeedLimit > 0:
-		return newMoveRefusal("cell %d has a change feed, whose order a move would not keep", cell)
 	}
 	var epoch uint64
 	for number := range slots.All() {
@@ -183,7 +181,7 @@ func (m *Machine) sealSlots() *protocol.Outcome {
 		OutcomeEnd: schema.MakeOutcomePosition(row.OpenGeneration.Id, row.OpenGeneration.OutcomeCount),
 		LastId:     row.LastId, EmptyVersionCount: row.EmptyVersionCount, LastVersionCounter: row.LastVersionCounter,
 		DataKeyGeneration: row.DataKeyGeneration, SettingsRevision: m.cells.SettingsRevision,
-		UnixMs: max(m.unixMillis, m.slots.maxOfferedUnixMillis),
+		UnixMs: max(m.unixMillis, m.slots.maxOfferedUnixMillis), FeedEnds: m.listFeedEnds(),
 	}
 	for _, unixMillis := range m.removedDates.byNameHash {
 		move.Offer.UnixMs = max(move.Offer.UnixMs, unixMillis)
@@ -246,6 +244,7 @@ func (m *Machine) revertAccept() *protocol.Outcome {
 
 func (m *Machine) activateSlots() *protocol.Outcome {
 	unixMillis := m.state.Move.Offer.UnixMs
+	m.recordBarriers(m.state.Move.PeerCell, m.state.Move.Offer.FeedEnds)
 	m.setMovePhase(protocol.SlotPhase_SLOT_OWNED, m.state.Move.Epoch+1)
 	m.setSlots(m.movingSlots, func(r *protocol.SlotRange) { r.OfferedUnixMs = unixMillis })
 	m.endMove()

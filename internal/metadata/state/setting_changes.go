@@ -23,9 +23,6 @@ func (m *Machine) checkSettingChange(c *Command) *protocol.Outcome {
 	if err := CheckIsOrderingSettings(m.cells); err != nil {
 		return toCodedRefusal(err)
 	}
-	if err := CheckSettingSpansCells(c.operation.settingKey(&c.message)); err != nil && m.cells.HasSeveralCells() {
-		return toRefusal(err)
-	}
 	if m.cells.Undelivered != nil {
 		return newRefusal(protocol.Code_UNAVAILABLE, "the previous change of a setting has not reached every cell")
 	}

@@ -25,7 +25,7 @@ const (
 	SettingDataKey = 'g'
 	// (bucket name) -> protocol.Lifecycle without its revision
 	settingLifecycle = 'l'
-	// (bucket name) -> empty
+	// (bucket name) -> protocol.Feed with its limits and its shared ID
 	settingFeed = 'n'
 )
 
@@ -37,13 +37,10 @@ type settingKind struct {
 	// scan yields the names, from firstName on in ascending order, and the values. It may read through r only before the
 	// first one.
 	scan func(r schema.Reader, firstName string) iter.Seq2[string, []byte]
-	// decode checks a value, and returns the function that installs it. It is nil for a feature that several cells cannot
-	// share: its commands are then refused, and so is a further cell while it has a record.
+	// decode checks a value, and returns the function that installs it.
 	decode func(name string, value []byte) (installSetting, error)
 	// remove is nil if the setting is kept although the sender lacks it.
 	remove func(m *Machine, name string)
-	// feature names a kind without decode in errors.
-	feature string
 }
 
 // installSetting stores a record. isCommanded tells a client's change from a copy of the current value.
@@ -82,9 +79,9 @@ var settingKinds = []settingKind{
 		remove: removeFromBucket((*Machine).removeLifecycle),
 	},
 	{
-		prefix: settingFeed, isNamedAfterBucket: true, feature: "a change feed",
+		prefix: settingFeed, isNamedAfterBucket: true, decode: decodeFeedSetting,
 		remove: removeFromBucket((*Machine).removeFeed),
-		scan:   scanTableAsSettings(schema.TableFeed, func(*protocol.Feed) schema.Record { return &protocol.Empty{} }),
+		scan:   scanTableAsSettings(schema.TableFeed, selectSharedFeed),
 	},
 }
 

@@ -70,23 +70,11 @@ func fillSettingsPage(keys *protocol.SettingRange, records iter.Seq[*protocol.Se
 	return page
 }
 
-// CheckSettingSpansCells returns an error if the record with key belongs to a feature that several cells cannot share.
-func CheckSettingSpansCells(key []byte) error {
-	switch kind := findSettingKind(key); {
-	case kind == nil:
-		return fmt.Errorf("setting %.80q has no known kind", key)
-	case kind.decode == nil:
-		return fmt.Errorf("%.64q cannot have %s in a cluster of several cells", key[1:], kind.feature)
-	default:
-		return nil
-	}
-}
-
 func validateSettingsPage(page *protocol.SettingsPage) error {
 	var previousKey []byte
 	for _, record := range page.GetRecords() {
-		if err := CheckSettingSpansCells(record.Key); err != nil {
-			return err
+		if findSettingKind(record.Key) == nil {
+			return fmt.Errorf("setting %.80q has no known kind", record.Key)
 		}
 		if !page.Range.ContainsKey(record.Key) || bytes.Compare(previousKey, record.Key) >= 0 {
 			return fmt.Errorf("setting %.80q is out of order or outside the range of its page", record.Key)
