@@ -112,6 +112,7 @@ func decodeObjectInto(headers map[string]string, key string, object *protocol.Ob
 		Headers:   decodeHeadersInto(headers, object.GetHeaders()),
 		Checksum:  decodeChecksum(object.GetDigests()),
 		PartCount: int(object.GetPartCount()),
+		IsStriped: object.GetIsStriped(),
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/zalvora/zalstore/internal/routing"
 )
 
-// Lifecycle holds the rules by which a bucket's contents expire.
+// Lifecycle holds the rules by which a bucket's contents expire or are converted to stripes.
 type Lifecycle struct {
 	Rules []LifecycleRule
 	// Suspended keeps every rule from acting. A restore or a rollback of the metadata sets it, because a rule or a tag

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -11,7 +12,8 @@ import (
 // Day is the unit of S3's lifecycle rules.
 const Day = 24 * time.Hour
 
-// LifecycleRule removes the versions and uploads that match all of its filters. It needs at least one action.
+// LifecycleRule removes or converts the versions and uploads that match all of its filters. It needs at least one
+// action.
 //
 // An age of 0 omits its action, and others are rounded up to seconds. An age of whole days ends at the following
 // midnight UTC, as in S3. A rule's prefix is scanned when the rule is set and then daily, or once per age if that is
@@ -42,6 +44,46 @@ type LifecycleRule struct {
 	RemoveDeleteMarkers bool
 	// AbortUploadsAfter aborts a multipart upload that long after its creation.
 	AbortUploadsAfter time.Duration
+
+	// Transition and NoncurrentTransition, if not nil, convert current and noncurrent versions to Reed-Solomon stripes,
+	// which take about half the space. They skip objects below 128 KiB, or below 64 KiB if the rule filters by size.
+	// They need cluster version 3.
+	Transition, NoncurrentTransition *Transition
+}
+
+// Transition says when a [LifecycleRule] converts a version. The zero value means at once.
+type Transition struct {
+	// After is an age, counted as for an expiry.
+	After time.Duration
+	// On is a midnight UTC from which on current versions of any age are converted. It excludes After.
+	On time.Time
+	// KeepNoncurrent exempts up to 100 of the newest noncurrent versions.
+	KeepNoncurrent int
+}
+
+// encode returns nil for nil.
+func (t *Transition) encode() (*protocol.Transition, error) {
+	if t == nil {
+		return nil, nil
+	}
+	if t.After < 0 || t.KeepNoncurrent < 0 {
+		return nil, newErrorf(ErrInvalidArgument, "a transition has the age %v and the count %d, expected no negative value",
+			t.After, t.KeepNoncurrent)
+	}
+	date, err := encodeMidnight(t.On)
+	return &protocol.Transition{
+		AgeSeconds: encodeAge(t.After), DateUnixMs: date, KeptNoncurrentCount: uint32(min(t.KeepNoncurrent, math.MaxInt32)),
+	}, err
+}
+
+func decodeTransition(message *protocol.Transition) *Transition {
+	if message == nil {
+		return nil
+	}
+	return &Transition{
+		After: time.Duration(message.AgeSeconds) * time.Second, On: decodeOptionalDate(message.DateUnixMs).UTC(),
+		KeepNoncurrent: int(message.KeptNoncurrentCount),
+	}
 }
 
 // Validate returns the [ErrInvalidArgument] with which [Client.SetLifecycle] would refuse r, or nil.
@@ -87,13 +129,23 @@ func (r *LifecycleRule) encode() (*protocol.LifecycleRule, error) {
 		UploadAgeSeconds:    encodeAge(r.AbortUploadsAfter),
 		KeptNoncurrentCount: uint32(min(r.KeepNoncurrent, math.MaxInt32)),
 	}
-	if date := r.ExpireOn; !date.IsZero() {
-		if date.Unix() <= 0 || date.Year() > 9999 || !date.Equal(date.Truncate(Day)) {
-			return nil, newErrorf(ErrInvalidArgument, "the date is %v, expected a midnight UTC after 1970-01-01", date)
-		}
-		message.CurrentDateUnixMs = date.UnixMilli()
+	var dateErr, currentErr, noncurrentErr error
+	message.CurrentDateUnixMs, dateErr = encodeMidnight(r.ExpireOn)
+	message.CurrentTransition, currentErr = r.Transition.encode()
+	message.NoncurrentTransition, noncurrentErr = r.NoncurrentTransition.encode()
+	return message, cmp.Or(dateErr, err, currentErr, noncurrentErr)
+}
+
+// encodeMidnight returns 0 for the zero time.
+func encodeMidnight(date time.Time) (unixMillis int64, _ error) {
+	switch {
+	case date.IsZero():
+		return 0, nil
+	case date.Unix() <= 0 || date.Year() > 9999 || !date.Equal(date.Truncate(Day)):
+		return 0, newErrorf(ErrInvalidArgument, "the date is %v, expected a midnight UTC after 1970-01-01", date)
+	default:
+		return date.UnixMilli(), nil
 	}
-	return message, err
 }
 
 func encodeAge(age time.Duration) (seconds uint64) {
@@ -108,6 +160,8 @@ func decodeLifecycleRule(message *protocol.LifecycleRule) LifecycleRule {
 		ExpireNoncurrentAfter: time.Duration(message.NoncurrentAgeSeconds) * time.Second,
 		AbortUploadsAfter:     time.Duration(message.UploadAgeSeconds) * time.Second,
 		KeepNoncurrent:        int(message.KeptNoncurrentCount), RemoveDeleteMarkers: message.RemovesDeleteMarkers,
+		Transition:           decodeTransition(message.CurrentTransition),
+		NoncurrentTransition: decodeTransition(message.NoncurrentTransition),
 	}
 	if message.Tags != "" {
 		rule.Tags = decodeTags(message.Tags)

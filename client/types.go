@@ -48,6 +48,8 @@ type ObjectInfo struct {
 	Checksum Checksum
 	// PartCount is 0 unless a multipart upload wrote the object.
 	PartCount int
+	// IsStriped means that a [Transition] has converted the content. S3 calls that the storage class STANDARD_IA.
+	IsStriped bool
 }
 
 // Version identifies one write of a key. Unlike an ETag it never repeats, even if the same content is put again. It

@@ -46,6 +46,13 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [MD5 in the put path](md5.md)
 - [Prototypes for cheaper puts](put-prototypes.md)
 
+## Stripes
+
+- [Why one stripe per chunk](stripe-per-chunk.md)
+- [The shapes of stripes](stripe-shapes.md)
+- [A stripe's names in memory](stripe-rows.md)
+- [Converting chunks to stripes](stripe-conversion.md)
+
 ## Reads
 
 - [What a lookup waits for](read-index.md)

@@ -20,7 +20,7 @@ type lifecycleCommands struct {
 type lifecycleUpdate func(ctx context.Context, bucket string, ruleIDs []string, lifecycle *client.Lifecycle) error
 
 func newBucketLifecycleCommand(cluster *clusterFlags, output *console.Printer) *cobra.Command {
-	command := newParentCommand("lifecycle", "Show and change the rules by which objects, versions and uploads expire")
+	command := newParentCommand("lifecycle", "Show and change the rules by which content expires or becomes stripes")
 	c := lifecycleCommands{cluster, output}
 	command.AddCommand(c.newAddCommand(), c.newResumeCommand(), &cobra.Command{
 		Use:   "show BUCKET",
@@ -71,6 +71,7 @@ func (c lifecycleCommands) newAddCommand() *cobra.Command {
 		Use:   "add BUCKET RULE_ID",
 		Short: "Add a rule, or replace the one with that ID",
 		Example: `  zalstore bucket lifecycle add photos exports --prefix exports/ --expire-after 7d
+  zalstore bucket lifecycle add photos old --all-keys --transition-after 30d
   zalstore bucket lifecycle add photos undo --all-keys --expire-noncurrent-after 30d --remove-delete-markers`,
 		Args: expectArguments(2, 2),
 	}

@@ -17,6 +17,9 @@ type ruleFlags struct {
 	matchesAllKeys bool
 	tags           []string
 	date           string
+	// An age of 0 and an empty date omit their transition.
+	transition, noncurrentTransition client.Transition
+	transitionDate                   string
 }
 
 func addRuleFlags(command *cobra.Command) *ruleFlags {
@@ -34,6 +37,11 @@ func addRuleFlags(command *cobra.Command) *ruleFlags {
 	flags.IntVar(&rule.KeepNoncurrent, "keep-noncurrent", 0, "exempt this `number` of the newest noncurrent versions")
 	flags.BoolVar(&rule.RemoveDeleteMarkers, "remove-delete-markers", false, "remove delete markers that hide no version")
 	flags.Var((*setting.RuleAge)(&rule.AbortUploadsAfter), "abort-uploads-after", "abort multipart uploads of this age")
+	flags.Var((*setting.RuleAge)(&f.transition.After), "transition-after",
+		"convert a current version to stripes (STANDARD_IA) at this age")
+	flags.StringVar(&f.transitionDate, "transition-on", "", "convert keys of any age from this `YYYY-MM-DD` (UTC) on")
+	flags.Var((*setting.RuleAge)(&f.noncurrentTransition.After), "transition-noncurrent-after",
+		"convert a version to stripes once it has been noncurrent this long")
 	flags.BoolVar(&rule.Disabled, "disabled", false, "store the rule without letting it act")
 	flags.VisitAll(func(flag *pflag.Flag) { setting.IgnoreVariables(flags, flag.Name) })
 	return f
@@ -57,13 +65,29 @@ func (f *ruleFlags) buildRule(id string) (rule client.LifecycleRule, err error) 
 			return rule, err
 		}
 	}
-	if f.set.Changed("expire-on") {
-		if rule.ExpireOn, _ = time.Parse(time.DateOnly, f.date); rule.ExpireOn.IsZero() {
-			return rule, newUsageError("--expire-on is %q, expected a date such as 2030-01-31", f.date)
-		}
+	if rule.ExpireOn, err = f.parseDate("expire-on", f.date); err != nil {
+		return rule, err
+	}
+	if f.transition.On, err = f.parseDate("transition-on", f.transitionDate); err != nil {
+		return rule, err
+	}
+	if f.transition != (client.Transition{}) {
+		rule.Transition = &f.transition
+	}
+	if f.noncurrentTransition != (client.Transition{}) {
+		rule.NoncurrentTransition = &f.noncurrentTransition
 	}
 	if err := rule.Validate(); err != nil {
 		return rule, newUsageError("%v", err)
 	}
 	return rule, nil
+}
+
+// parseDate returns the zero time if the flag flagName, whose value is text, was not given.
+func (f *ruleFlags) parseDate(flagName, text string) (time.Time, error) {
+	date, _ := time.Parse(time.DateOnly, text) // It is zero after an error.
+	if date.IsZero() && f.set.Changed(flagName) {
+		return date, newUsageError("--%s is %q, expected a date such as 2030-01-31", flagName, text)
+	}
+	return date, nil
 }

@@ -26,6 +26,42 @@ type ruleResult struct {
 	KeepNoncurrent               int               `json:"keep_noncurrent,omitzero"`
 	RemoveDeleteMarkers          bool              `json:"remove_delete_markers,omitzero"`
 	AbortUploadsAfterSeconds     float64           `json:"abort_uploads_after_seconds,omitzero"`
+	Transition                   *transitionResult `json:"transition,omitempty"`
+	NoncurrentTransition         *transitionResult `json:"noncurrent_transition,omitempty"`
+}
+
+// transitionResult is the JSON form of a client.Transition.
+type transitionResult struct {
+	AfterSeconds   float64   `json:"after_seconds"`
+	On             time.Time `json:"on,omitzero"`
+	KeepNoncurrent int       `json:"keep_noncurrent,omitzero"`
+}
+
+func describeTransition(transition *client.Transition) *transitionResult {
+	if transition == nil {
+		return nil
+	}
+	return &transitionResult{transition.After.Seconds(), transition.On, transition.KeepNoncurrent}
+}
+
+// formatTransition returns a line, or none for nil. ageStart says from when the age counts.
+func formatTransition(transition *client.Transition, subject, ageStart string) []string {
+	if transition == nil {
+		return nil
+	}
+	line := "converts " + subject + " to stripes (STANDARD_IA) "
+	switch {
+	case !transition.On.IsZero():
+		line += "from " + transition.On.Format(time.DateOnly) + " on"
+	case transition.After == 0:
+		line += "at once"
+	default:
+		line += fmt.Sprint(new(setting.RuleAge(transition.After)), " after ", ageStart)
+	}
+	if transition.KeepNoncurrent != 0 {
+		line += fmt.Sprintf(", except the newest %d of each key", transition.KeepNoncurrent)
+	}
+	return []string{line}
 }
 
 func describeLifecycle(bucket string, lifecycle client.Lifecycle) map[string]any {
@@ -36,6 +72,7 @@ func describeLifecycle(bucket string, lifecycle client.Lifecycle) map[string]any
 			SmallerThan: rule.SizeLimit, ExpireAfterSeconds: rule.ExpireAfter.Seconds(), ExpireOn: rule.ExpireOn,
 			ExpireNoncurrentAfterSeconds: rule.ExpireNoncurrentAfter.Seconds(), KeepNoncurrent: rule.KeepNoncurrent,
 			RemoveDeleteMarkers: rule.RemoveDeleteMarkers, AbortUploadsAfterSeconds: rule.AbortUploadsAfter.Seconds(),
+			Transition: describeTransition(rule.Transition), NoncurrentTransition: describeTransition(rule.NoncurrentTransition),
 		})
 	}
 	return map[string]any{"bucket": bucket, "suspended": lifecycle.Suspended, "rules": rules}
@@ -87,5 +124,6 @@ func formatRuleActions(rule *client.LifecycleRule) (lines []string) {
 	addLine(rule.KeepNoncurrent != 0, "keeps the newest %d of each key's noncurrent versions", rule.KeepNoncurrent)
 	addLine(rule.RemoveDeleteMarkers, "removes delete markers that hide no version")
 	addAge("aborts multipart uploads %v after their creation", rule.AbortUploadsAfter)
-	return lines
+	return slices.Concat(lines, formatTransition(rule.Transition, "objects", "their last write"),
+		formatTransition(rule.NoncurrentTransition, "noncurrent versions", "they become noncurrent"))
 }

@@ -60,7 +60,7 @@ func (w *entryWriter) writeObjectFields(object *client.ObjectInfo, objectOwner *
 	if objectOwner != nil {
 		w.writeOwner(objectOwner)
 	}
-	w.writeText("StorageClass", standardStorageClass)
+	w.writeText("StorageClass", getStorageClass(object))
 }
 
 func (w *entryWriter) writeObject(object *client.ObjectInfo, objectOwner *owner) {

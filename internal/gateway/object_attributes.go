@@ -78,7 +78,7 @@ func (h *handler) getObjectAttributes(r *request) error {
 				}
 			}
 		case "StorageClass":
-			attributes.StorageClass = standardStorageClass
+			attributes.StorageClass = getStorageClass(&object.ObjectInfo)
 		case "ObjectSize":
 			attributes.ObjectSize = &object.Size
 		default:

@@ -64,11 +64,15 @@ func (s *scenario) measureIdleCores(phase string, idleDuration time.Duration) {
 func (s *scenario) readCPUSeconds() map[string]float64 {
 	seconds := map[string]float64{}
 	for _, server := range slices.Concat(s.Coordinators, s.Gateways) {
-		process, err := procfs.NewProc(server.PID)
-		require.NoError(s.b, err)
-		statistics, err := process.Stat()
-		require.NoError(s.b, err)
-		seconds[string(server.Role)] += statistics.CPUTime()
+		seconds[string(server.Role)] += s.readNodeCPUSeconds(server)
 	}
 	return seconds
+}
+
+func (s *scenario) readNodeCPUSeconds(server *node) float64 {
+	process, err := procfs.NewProc(server.PID)
+	require.NoError(s.b, err)
+	statistics, err := process.Stat()
+	require.NoError(s.b, err)
+	return statistics.CPUTime()
 }

@@ -39,7 +39,9 @@ type outageFault struct {
 
 // scenarioOptions lists the differences from a default cluster under the photo workload that the flags describe.
 type scenarioOptions struct {
-	coordinatorCount, cellCount int
+	coordinatorCount, volumeCount, cellCount int
+	// variables are added to the environment of the nodes.
+	variables []string
 	// idleGatewayCount gateways, the last ones, receive no load.
 	idleGatewayCount int
 	// disablesCache makes every get read a volume.
@@ -63,7 +65,8 @@ func startScenario(b *testing.B, options scenarioOptions) *scenario {
 	b.ReportMetric(0, "ns/op") // 0 omits the metric.
 	clusterOptions := testcluster.Options{
 		CoordinatorCount: options.coordinatorCount, GatewayCount: *gatewayCount + options.idleGatewayCount,
-		CellCount: options.cellCount, Executable: *executable, Environment: listNodeVariables(options.disablesCache),
+		VolumeCount: options.volumeCount, CellCount: options.cellCount, Executable: *executable,
+		Environment: append(listNodeVariables(options.disablesCache), options.variables...),
 	}
 	cluster := testcluster.Start(b, clusterOptions)
 	s := &scenario{

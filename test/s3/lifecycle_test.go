@@ -185,3 +185,40 @@ func (s *s3Suite) TestPastDateExpiresKeysWhenTheRuleIsSet() {
 	s.requireContent("kept", []byte("content"))
 	s.requireStatus(200, s.sendSigned(http.MethodHead, "tmp/empty", "", nil))
 }
+
+func (s *s3Suite) TestTransitionsAreReadBackUnchangedAndInvalidOnesRefused() {
+	const class = types.TransitionStorageClassStandardIa
+	var rules []types.LifecycleRule
+	for index, transition := range []types.Transition{
+		{Days: new(int32(0))}, {Days: new(int32(30))}, {Date: new(time.Date(2100, 1, 2, 0, 0, 0, 0, time.UTC))},
+	} {
+		transition.StorageClass = class
+		rules = append(rules, types.LifecycleRule{
+			ID: new(fmt.Sprint(index)), Filter: &types.LifecycleRuleFilter{Prefix: new("")},
+			Status: types.ExpirationStatusEnabled, Transitions: []types.Transition{transition},
+		})
+	}
+	rules[1].Expiration = &types.LifecycleExpiration{Days: new(int32(31))}
+	rules[2].NoncurrentVersionTransitions = []types.NoncurrentVersionTransition{
+		{NoncurrentDays: new(int32(7)), NewerNoncurrentVersions: new(int32(2)), StorageClass: class},
+	}
+	_, err := s.sdk.PutBucketLifecycleConfiguration(s.ctx, &s3.PutBucketLifecycleConfigurationInput{
+		Bucket: &s.bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: rules},
+	})
+	s.NoError(err)
+
+	formatTransition := func(content string) string {
+		return "<Transition>" + content + "<StorageClass>STANDARD_IA</StorageClass></Transition>"
+	}
+	for content, failure := range map[string]string{
+		formatTransition(""): "400 MalformedXML",
+		formatTransition("<Days>1</Days><Date>2030-01-01T00:00:00Z</Date>"):     "400 MalformedXML",
+		formatTransition("<Days>-1</Days>"):                                     "400 InvalidArgument",
+		formatTransition("<Date>2030-01-01T12:00:00Z</Date>"):                   "400 InvalidArgument",
+		formatTransition("<Days>1</Days>") + expiryAfterADay:                    "400 InvalidArgument",
+		formatTransition("<Days>1</Days>") + formatTransition("<Days>2</Days>"): "400 InvalidRequest",
+	} {
+		s.requireFailure(failure, s.putRules(enabledForAllKeys+content), content)
+	}
+	s.Equal(rules, s.getRules())
+}

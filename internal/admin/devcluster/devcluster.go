@@ -71,6 +71,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	l := &launcher{config: config, settings: stored, secret: secret, cluster: describeCluster(config)}
 	if err = l.startCluster(ctx); err == nil || ctx.Err() != nil {
+		l.runBackups(ctx)
 		<-ctx.Done()
 		err = nil
 	}

@@ -71,6 +71,7 @@ func (r *Report) addCell(cell *CellReport, report *Report) {
 	r.InDoubtCount += report.InDoubtCount
 	r.Usage.Add(report.Usage)
 	r.Repair.add(report.Repair)
+	r.Stripes.add(report.Stripes)
 	if space := report.Space; space != nil {
 		r.Space.UsableBytes += space.UsableBytes
 		r.Space.PendingDeletionCount += space.PendingDeletionCount

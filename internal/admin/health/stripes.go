@@ -47,6 +47,23 @@ func newStripesReport(status *protocol.StripeStatus) StripesReport {
 	return report
 }
 
+// add includes the stripes of another cell. Its shape and messages apply to that cell alone, and are omitted.
+func (s *StripesReport) add(other StripesReport) {
+	if s.CountByShape == nil {
+		s.CountByShape = map[string]uint64{}
+	}
+	for shape, count := range other.CountByShape {
+		s.CountByShape[shape] += count
+	}
+	s.ChunkCount += other.ChunkCount
+	s.Bytes += other.Bytes
+	s.FormerReplicaBytes += other.FormerReplicaBytes
+	s.BacklogBytes += other.BacklogBytes
+	s.ConvertedCount += other.ConvertedCount
+	s.FailedCount += other.FailedCount
+	s.AwaitsBackup = s.AwaitsBackup || other.AwaitsBackup
+}
+
 // IsInUse reports whether some chunk is a stripe, or is due to become one.
 func (s StripesReport) IsInUse() bool {
 	return s.ChunkCount > 0 || s.BacklogBytes > 0 || s.PauseReason != "" || s.LastFailure != ""

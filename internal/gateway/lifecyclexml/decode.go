@@ -37,6 +37,7 @@ func (r *rule) decode(result *client.LifecycleRule) error {
 	result.ID, result.Disabled, result.LegacyPrefix = r.ID, r.Status == statusDisabled, r.Prefix != nil
 	return cmp.Or(
 		cmp.Or(r.Filter, &filter{predicates: predicates{Prefix: r.Prefix}}).decode(result),
+		r.decodeTransitions(result),
 		r.Expiration.decode(result),
 		r.NoncurrentVersionExpiration.decode(result),
 		r.AbortIncompleteMultipartUpload.decode(result))
@@ -91,11 +92,17 @@ func (e *expiration) decode(result *client.LifecycleRule) (err error) {
 		result.ExpireAfter, err = decodeDays("Days", *e.Days)
 	}
 	if e.Date != nil && err == nil {
-		if result.ExpireOn, err = time.Parse(time.RFC3339, strings.TrimSpace(*e.Date)); result.ExpireOn.IsZero() {
-			return s3error.InvalidArgument.Errorf("Date is %q, expected a midnight such as 2030-01-01T00:00:00Z", *e.Date)
-		}
+		result.ExpireOn, err = decodeDate(*e.Date)
 	}
 	return err
+}
+
+func decodeDate(text string) (time.Time, error) {
+	date, _ := time.Parse(time.RFC3339, strings.TrimSpace(text)) // It is zero after an error.
+	if date.IsZero() {
+		return date, s3error.InvalidArgument.Errorf("Date is %q, expected a midnight such as 2030-01-01T00:00:00Z", text)
+	}
+	return date, nil
 }
 
 func (e *noncurrentExpiration) decode(result *client.LifecycleRule) (err error) {

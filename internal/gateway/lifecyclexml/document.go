@@ -20,6 +20,8 @@ type rule struct {
 	Filter                         *filter
 	Status                         string
 	Expiration                     *expiration
+	Transition                     []transition
+	NoncurrentVersionTransition    []noncurrentTransition
 	NoncurrentVersionExpiration    *noncurrentExpiration
 	AbortIncompleteMultipartUpload *uploadExpiration
 	Unsupported                    []struct{ XMLName xml.Name } `xml:",any"`
@@ -51,6 +53,18 @@ type expiration struct {
 type noncurrentExpiration struct {
 	NoncurrentDays          int64
 	NewerNoncurrentVersions int `xml:",omitempty"`
+}
+
+type transition struct {
+	Days         *int64
+	Date         *string
+	StorageClass string
+}
+
+type noncurrentTransition struct {
+	NoncurrentDays          *int64
+	NewerNoncurrentVersions int `xml:",omitempty"`
+	StorageClass            string
 }
 
 type uploadExpiration struct {

@@ -18,6 +18,7 @@ func NewConfiguration(lifecycle client.Lifecycle) *Configuration {
 		}
 		result.encodeFilter(&source)
 		result.encodeActions(&source)
+		result.encodeTransitions(&source)
 		configuration.Rules = append(configuration.Rules, result)
 	}
 	return configuration
@@ -26,6 +27,10 @@ func NewConfiguration(lifecycle client.Lifecycle) *Configuration {
 // countDays rounds up, so that a client that puts the document back makes nothing expire earlier.
 func countDays(age time.Duration) int64 {
 	return int64((age + client.Day - 1) / client.Day)
+}
+
+func encodeDate(date time.Time) *string {
+	return new(date.Format("2006-01-02T15:04:05.000Z"))
 }
 
 func (r *rule) encodeFilter(source *client.LifecycleRule) {
@@ -58,7 +63,7 @@ func (r *rule) encodeActions(source *client.LifecycleRule) {
 	case source.ExpireAfter != 0:
 		r.Expiration = &expiration{Days: new(countDays(source.ExpireAfter))}
 	case !source.ExpireOn.IsZero():
-		r.Expiration = &expiration{Date: new(source.ExpireOn.Format("2006-01-02T15:04:05.000Z"))}
+		r.Expiration = &expiration{Date: encodeDate(source.ExpireOn)}
 	case source.RemoveDeleteMarkers:
 		r.Expiration = &expiration{ExpiredObjectDeleteMarker: new(true)}
 	}

@@ -1,0 +1,43 @@
+# Converting chunks to stripes
+
+A conversion is the only operation that frees every replica of a live object. R29 has its rules.
+
+## Each rule has a counterexample
+
+[The model](../spec/stripes/model.pml) searches 3.9 million states in four runs. Each of these 17 variants violates a property:
+
+| Variant | Result |
+|---|---|
+| A new leader commits on the votes. Verification checks only each fragment's own checksum, only the data fragments, or a cache. | A row names wrong bytes. |
+| A reconstruction is not compared with the row's checksum. | The same. |
+| Replicas are freed when the commit is proposed. A conversion has no `Prepare`. `Resolve` ignores fragments. | A row names freed bytes. |
+| The commit creates a row, or ignores the write ID. | A deleted or overwritten object returns. |
+| Replicas are freed after the grace period alone, or after any later backup. `Resolve` ignores former replicas. | The latest backup names freed bytes. |
+| The commit accepts a striped row, or releases the names of its `Prepare`. A delete ignores former replicas. | Bytes leak. |
+| Recovery groups fragments by transaction. | After a repair, enough fragments exist but are not found. |
+
+The model omits placement, readers, R12, R20, cells and the restore itself. `test/stripes` and the simulation run those.
+
+Other systems have met several of these. MinIO healed wrong shards after [nonzero padding](https://github.com/minio/minio/pull/13803). SeaweedFS
+[mixed two encodings](https://github.com/seaweedfs/seaweedfs/pull/9880), [deleted the source before verifying](https://github.com/seaweedfs/seaweedfs/issues/9490) and
+[could destroy a volume by converting it twice](https://github.com/seaweedfs/seaweedfs/pull/9939). HDFS added [validation of reconstructions](https://github.com/apache/hadoop/pull/2585).
+Because an update of the library could change the parity, a process checks golden vectors at its start, which takes 0.3 ms.
+
+## Decisions
+
+- **Former replicas stay in the row.** The first design had a third deletion queue that waited for a backup. A delete would then have had to search that queue to meet the erasure deadline. With the names in the row, a delete
+  releases them, and `DropFormerReplicas` moves them to the existing queue.
+- **Each volume computes its own fragment.** The leader handles no content, and volumes still cannot write to each other. In the simulation, a conversion to 8+3 reads 6.3 times the chunk.
+- **The commit names its verifier,** so that Apply can check that it is outside the stripe.
+- **A range fetches the block checksums with one more read.** The design kept them for the whole download. That state was left out.
+- **Conversion pauses only while repair is copying.** Pausing for any backlog would let one chunk without a destination stop it for good.
+- **A chunk gets 3 attempts,** and its rule is then scanned again within an hour. A failed conversion loses nothing.
+- **Transitions have their own scans.** A first conversion takes an estimated 8 to 17 days at full size, and must not delay an expiry.
+
+## Evidence and gaps
+
+The fault simulation passed 59 seeds with five shapes. These remain:
+
+- Expiry is paced by versions, and not by the names that each releases. A striped version releases up to 5 times as many.
+- With stripes, the count of under-replicated chunks is an upper bound.
+- The rate of reconstruction has not been measured, and no conversion has run on several machines.

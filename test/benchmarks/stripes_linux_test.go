@@ -1,0 +1,76 @@
+package benchmarks_test
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/admin/bench"
+	"github.com/zalvora/zalstore/internal/admin/health"
+	"github.com/zalvora/zalstore/test/testcluster"
+)
+
+const (
+	stripedPhotoBytes    = 400_000
+	stripedPhaseDuration = 3 * time.Second
+)
+
+var stripedPhotoCount = flag.Int("striped-photos", 2000, "number of 400 KB objects that BenchmarkStripes converts")
+
+// BenchmarkStripes reads the same photos as replicas, as 8+3 stripes on 12 volumes, and with 3 of those killed. It also
+// times the conversion.
+func BenchmarkStripes(b *testing.B) {
+	s := startScenario(b, scenarioOptions{
+		volumeCount: 12, disablesCache: true, meanBytes: stripedPhotoBytes,
+		variables: []string{"ZALSTORE_DELETION_GRACE=1s"},
+		adjustWorkload: func(workload *bench.Workload) {
+			workload.SizeSigma, workload.PutPercent, workload.KeyCount = 0, 0, *stripedPhotoCount
+		},
+	})
+	logicalBytes := float64(*stripedPhotoCount * stripedPhotoBytes)
+	s.measureGets("replicas")
+	b.ReportMetric(s.sumAllocatedBytes()/logicalBytes, "replicas-allocated-factor")
+
+	rules := []client.LifecycleRule{{ID: "cold", Transition: &client.Transition{}}}
+	require.NoError(b, s.NewClient().SetLifecycle(b.Context(), bucket, rules...))
+	s.waitForReport("a chunk is converted", func(r *health.Report) bool { return r.Stripes.ChunkCount > 0 })
+	startTime := time.Now()
+	s.waitForReport("all chunks are converted", func(r *health.Report) bool {
+		return r.Stripes.ChunkCount == uint64(*stripedPhotoCount)
+	})
+	b.ReportMetric(logicalBytes/1e6/time.Since(startTime).Seconds(), "conversion-MB/s")
+	s.waitForReport("the replicas are freed", func(r *health.Report) bool {
+		return float64(r.Usage.LiveBytes) < 1.6*logicalBytes
+	})
+	time.Sleep(stripedPhaseDuration)
+	b.ReportMetric(float64(s.GetReport().Usage.LiveBytes)/logicalBytes, "stripes-live-factor")
+	b.ReportMetric(s.sumAllocatedBytes()/logicalBytes, "stripes-allocated-factor")
+	s.measureGets("stripes")
+
+	testcluster.KillNodes(s.Volumes[9:]...)
+	s.measureGets("degraded")
+	s.verifyKeys()
+}
+
+// measureGets reports the latency of the open loop, and the CPU time of all running nodes for each get.
+func (s *scenario) measureGets(phase string) {
+	sumCPUSeconds := func() (seconds float64) {
+		for _, server := range slices.DeleteFunc(s.GetNodes(), func(n *node) bool { return !n.IsRunning() }) {
+			seconds += s.readNodeCPUSeconds(server)
+		}
+		return seconds
+	}
+	load := s.warmUpLoad()
+	initialSeconds := sumCPUSeconds()
+	time.Sleep(stripedPhaseDuration)
+	seconds := sumCPUSeconds() - initialSeconds
+	report := load.stop()
+	s.requireNoErrors(report)
+	s.b.ReportMetric(report.Total[bench.OperationGet].P50Millis, phase+"-p50-ms")
+	s.b.ReportMetric(report.Total[bench.OperationGet].P99Millis, phase+"-p99-ms")
+	s.b.ReportMetric(1e6*seconds/(report.Rate*stripedPhaseDuration.Seconds()), phase+"-cpu-µs/get")
+}
