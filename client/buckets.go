@@ -110,6 +110,7 @@ func (c *Client) ListBuckets(ctx context.Context) ([]BucketInfo, error) {
 
 // queryBuckets adds up the usage in all cells, unless ctx omits it. Any cell can then answer.
 func (c *Client) queryBuckets(ctx context.Context, query *protocol.Query) (*protocol.QueryResult, error) {
+	query.AcceptsUndelivered = bucketlisting.AcceptsUndelivered(ctx)
 	if bucketlisting.OmitsUsage(ctx) {
 		return c.querySetting(ctx, query)
 	}

@@ -67,7 +67,9 @@ func (c *Client) waitForCellPuts(ctx context.Context, target cellTarget, prefix 
 	for lastID := ""; ; {
 		var result *protocol.QueryResult
 		err := retryOverloaded(ctx, func() (err error) {
-			result, err = c.query(ctx, target, &protocol.Query{Operation: &protocol.Query_GetBucket{GetBucket: query}})
+			result, err = c.query(ctx, target, &protocol.Query{
+				Operation: &protocol.Query_GetBucket{GetBucket: query}, AcceptsUndelivered: true,
+			})
 			return exportError(err)
 		})
 		lastID = cmp.Or(lastID, result.GetLastVersionId())

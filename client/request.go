@@ -190,8 +190,10 @@ func (c *Client) runAdmittedQuery(
 
 // sendQuery sends a copy of query, which concurrent calls may share.
 func (c *cellClient) sendQuery(ctx context.Context, query *protocol.Query) (*protocol.QueryResult, error) {
-	result, err := routing.CallAny(ctx, c.router, protocol.MethodQuery,
-		&protocol.Query{Operation: query.Operation, SupportedVersion: protocol.SupportedClusterVersion})
+	result, err := routing.CallAny(ctx, c.router, protocol.MethodQuery, &protocol.Query{
+		Operation: query.Operation, AcceptsUndelivered: query.AcceptsUndelivered,
+		SupportedVersion: protocol.SupportedClusterVersion,
+	})
 	requesttrace.End(ctx, requesttrace.Lookup)
 	return result, protocol.WithoutEffect(err)
 }

@@ -30,6 +30,9 @@ cell that is down from leaving a bucket unreadable: only a failure within the ch
 **Every cell refuses to show an undelivered bucket.** The first design did that only in the home cell. Clients fall back to other cells while it is down, and the model has a counterexample
 of 15 states for that. The other cells clear the mark when the home cell says so, or when all of them have the revision.
 
+**Only requests that show the configuration are refused.** At first every read of a bucket was. The gateway also reads it for `HeadBucket`, `Expect: 100-continue`, `DeleteObjects` and each
+request with an `Origin`, so a cell that failed during a change stopped those for the healthy cells' keys too. Independent testing found that. Those reads now accept either state.
+
 **A retry waits too.** The stored outcome of an undelivered change would otherwise acknowledge it, through a repetition or a renewal.
 
 **The addresses in the cell list are no setting.** Each leader polls the others once a second and logs what has changed, so a membership change needs no home cell. The same poll

@@ -11,6 +11,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/base/bucketlisting"
 	"github.com/zalvora/zalstore/internal/gateway/cors"
 	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
@@ -30,7 +31,7 @@ func newCORSCache() *otter.Cache[string, *cors.Configuration] {
 
 // readCORS returns a configuration without rules if the bucket has none.
 func (h *handler) readCORS(ctx context.Context, bucket string) (*cors.Configuration, error) {
-	info, err := h.getBucket(ctx, bucket)
+	info, err := h.getBucketConfiguration(ctx, bucket)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +47,7 @@ func (h *handler) readCORS(ctx context.Context, bucket string) (*cors.Configurat
 func (h *handler) getCachedCORS(r *request) (*cors.Configuration, error) {
 	loadCORS := func(ctx context.Context, bucket string) (*cors.Configuration, error) {
 		// Concurrent requests share this load, so it must outlive the request that started it.
-		configuration, err := h.readCORS(context.WithoutCancel(ctx), bucket)
+		configuration, err := h.readCORS(bucketlisting.WithUndelivered(context.WithoutCancel(ctx)), bucket)
 		if errors.Is(err, client.ErrBucketNotFound) || errors.Is(err, client.ErrInvalidArgument) {
 			// The caller is not authenticated, and must not learn which buckets exist.
 			return &cors.Configuration{}, nil

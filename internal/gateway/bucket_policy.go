@@ -10,7 +10,7 @@ import (
 
 // readBucketWithPolicy fails unless the bucket of r has a policy.
 func (h *handler) readBucketWithPolicy(r *request) (client.BucketInfo, error) {
-	bucket, err := h.getBucket(r.ctx, r.bucket)
+	bucket, err := h.getBucketConfiguration(r.ctx, r.bucket)
 	if err == nil && bucket.Policy == nil {
 		err = s3error.NoSuchBucketPolicy.Errorf("the bucket %q has no policy", r.bucket)
 	}

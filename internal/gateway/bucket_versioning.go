@@ -18,7 +18,7 @@ type versioningConfiguration struct {
 }
 
 func (h *handler) getBucketVersioning(r *request) error {
-	bucket, err := h.getBucket(r.ctx, r.bucket)
+	bucket, err := h.getBucketConfiguration(r.ctx, r.bucket)
 	if err != nil {
 		return err
 	}

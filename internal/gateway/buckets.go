@@ -67,8 +67,14 @@ func (h *handler) deleteBucket(r *request) error {
 	return r.sendNoContent(err)
 }
 
-// getBucket reads the settings of a bucket, which any one cell can answer.
+// getBucket is getBucketConfiguration for a request that only needs to know whether the bucket exists, or its CORS
+// rules. It keeps working if a cell fails during a change of the bucket.
 func (h *handler) getBucket(ctx context.Context, bucket string) (client.BucketInfo, error) {
+	return h.getBucketConfiguration(bucketlisting.WithUndelivered(ctx), bucket)
+}
+
+// getBucketConfiguration reads settings that hold in every cell, which any one cell can answer.
+func (h *handler) getBucketConfiguration(ctx context.Context, bucket string) (client.BucketInfo, error) {
 	return h.client.GetBucket(bucketlisting.WithoutUsage(ctx), bucket)
 }
 
@@ -112,7 +118,8 @@ func (h *handler) listBuckets(r *request) error {
 	} else if limit == 0 {
 		return s3error.InvalidArgument.Errorf("max-buckets is 0, expected at least 1")
 	}
-	buckets, err := h.client.ListBuckets(bucketlisting.WithoutUsage(bucketlisting.WithoutConfiguration(r.ctx)))
+	ctx := bucketlisting.WithUndelivered(bucketlisting.WithoutUsage(bucketlisting.WithoutConfiguration(r.ctx)))
+	buckets, err := h.client.ListBuckets(ctx)
 	if err != nil {
 		return err
 	}

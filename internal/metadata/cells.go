@@ -56,7 +56,8 @@ func (s *Store) ReadUndeliveredSetting() (*protocol.DeliverSetting, error) {
 
 // checkQueryIsDelivered refuses to show a bucket's configuration while a cell may lack it (R32).
 func checkQueryIsDelivered(r *reader, query *protocol.Query) error {
-	if list := query.GetListBuckets(); query.GetGetBucket() == nil && (list == nil || list.IsBarrier) {
+	list := query.GetListBuckets()
+	if query.GetAcceptsUndelivered() || query.GetGetBucket() == nil && (list == nil || list.IsBarrier) {
 		return nil
 	}
 	return state.CheckBucketIsDelivered(r, query.GetGetBucket().GetBucket())

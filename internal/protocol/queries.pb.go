@@ -352,8 +352,11 @@ type Query struct {
 	//	*Query_ListVersions
 	Operation        isQuery_Operation `protobuf_oneof:"operation"`
 	SupportedVersion ClusterVersion    `protobuf:"varint,15,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// GetBucket and ListBuckets are answered even while a change of a bucket has not reached every cell (R32). Another cell
+	// may then answer differently, so the caller must not show the configuration.
+	AcceptsUndelivered bool `protobuf:"varint,140,opt,name=accepts_undelivered,json=acceptsUndelivered,proto3" json:"accepts_undelivered,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -461,6 +464,13 @@ func (x *Query) GetSupportedVersion() ClusterVersion {
 		return x.SupportedVersion
 	}
 	return 0
+}
+
+func (x *Query) GetAcceptsUndelivered() bool {
+	if x != nil {
+		return x.AcceptsUndelivered
+	}
+	return false
 }
 
 type isQuery_Operation interface {
@@ -1648,7 +1658,7 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x16 \x01(\x06R\tclusterId\x12\"\n" +
 	"\rvalid_term_id\x18\x17 \x01(\x06R\vvalidTermId\x121\n" +
-	"\x15key_not_found_message\x18\x18 \x01(\tR\x12keyNotFoundMessage\"\xfb\x03\n" +
+	"\x15key_not_found_message\x18\x18 \x01(\tR\x12keyNotFoundMessage\"\xad\x04\n" +
 	"\x05Query\x127\n" +
 	"\n" +
 	"get_bucket\x18\x01 \x01(\v2\x16.zalstore.v1.GetBucketH\x00R\tgetBucket\x12=\n" +
@@ -1659,7 +1669,8 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"list_parts\x18\x05 \x01(\v2\x16.zalstore.v1.ListPartsH\x00R\tlistParts\x12G\n" +
 	"\x10list_access_keys\x18\x06 \x01(\v2\x1b.zalstore.v1.ListAccessKeysH\x00R\x0elistAccessKeys\x12@\n" +
 	"\rlist_versions\x18\a \x01(\v2\x19.zalstore.v1.ListVersionsH\x00R\flistVersions\x12+\n" +
-	"\x11supported_version\x18\x0f \x01(\rR\x10supportedVersionB\v\n" +
+	"\x11supported_version\x18\x0f \x01(\rR\x10supportedVersion\x120\n" +
+	"\x13accepts_undelivered\x18\x8c\x01 \x01(\bR\x12acceptsUndeliveredB\v\n" +
 	"\toperation\"\xbf\x05\n" +
 	"\vQueryResult\x12-\n" +
 	"\abuckets\x18\x01 \x03(\v2\x13.zalstore.v1.BucketR\abuckets\x12-\n" +

@@ -99,6 +99,7 @@ func (m *Query) CloneVT() *Query {
 	}
 	r := new(Query)
 	r.SupportedVersion = m.SupportedVersion
+	r.AcceptsUndelivered = m.AcceptsUndelivered
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isQuery_Operation }).CloneVT()
 	}
@@ -726,6 +727,9 @@ func (this *Query) EqualVT(that *Query) bool {
 		}
 	}
 	if this.SupportedVersion != that.SupportedVersion {
+		return false
+	}
+	if this.AcceptsUndelivered != that.AcceptsUndelivered {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1818,6 +1822,18 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.AcceptsUndelivered {
+		i--
+		if m.AcceptsUndelivered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.SupportedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
@@ -3193,6 +3209,9 @@ func (m *Query) SizeVT() (n int) {
 	}
 	if m.SupportedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
+	}
+	if m.AcceptsUndelivered {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4793,6 +4812,26 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsUndelivered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsUndelivered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

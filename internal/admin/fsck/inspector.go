@@ -56,8 +56,8 @@ func InspectVersion(ctx context.Context, admin *operator.Client, bucket, key, ve
 // newNotFoundError tells an absent bucket from an absent key, which the inventory does not.
 func newNotFoundError(ctx context.Context, admin *operator.Client, owner *protocol.Owner) error {
 	query := &protocol.Query{
-		SupportedVersion: protocol.SupportedClusterVersion,
-		Operation:        &protocol.Query_GetBucket{GetBucket: &protocol.GetBucket{Bucket: owner.Bucket}},
+		SupportedVersion: protocol.SupportedClusterVersion, AcceptsUndelivered: true,
+		Operation: &protocol.Query_GetBucket{GetBucket: &protocol.GetBucket{Bucket: owner.Bucket}},
 	}
 	_, err := callCoordinator(ctx, admin, protocol.MethodQuery, query)
 	if protocol.GetCode(err) == protocol.Code_BUCKET_NOT_FOUND {

@@ -43,8 +43,8 @@ func (s Scope) omitsEntry(entry *protocol.InventoryEntry) bool {
 // selectPrefixes rejects an unknown bucket, so that a misspelled name does not pass as a clean check.
 func (s Scope) selectPrefixes(ctx context.Context, admin *operator.Client) ([]Prefix, error) {
 	listing, err := callCoordinator(ctx, admin, protocol.MethodQuery, &protocol.Query{
-		SupportedVersion: protocol.SupportedClusterVersion,
-		Operation:        &protocol.Query_ListBuckets{ListBuckets: &protocol.ListBuckets{OmitCors: true}},
+		SupportedVersion: protocol.SupportedClusterVersion, AcceptsUndelivered: true,
+		Operation: &protocol.Query_ListBuckets{ListBuckets: &protocol.ListBuckets{OmitCors: true}},
 	})
 	if err != nil {
 		return nil, err

@@ -140,8 +140,8 @@ func (c *Client) probeBuckets(ctx context.Context) *health.BucketsReport {
 	defer cancel()
 	request := &protocol.ListBuckets{OmitCors: true, IncludeUsage: true}
 	result, err := routing.CallAny(ctx, c.Router, protocol.MethodQuery, &protocol.Query{
-		SupportedVersion: protocol.SupportedClusterVersion,
-		Operation:        &protocol.Query_ListBuckets{ListBuckets: request},
+		SupportedVersion: protocol.SupportedClusterVersion, AcceptsUndelivered: true,
+		Operation: &protocol.Query_ListBuckets{ListBuckets: request},
 	})
 	if err != nil {
 		return nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/reconcile"
+	"github.com/zalvora/zalstore/internal/base/bucketlisting"
 	"github.com/zalvora/zalstore/internal/metadata"
 )
 
@@ -103,6 +104,8 @@ func TestConfigurationIsUnreadableUntilEveryCellHasIt(t *testing.T) {
 		}
 		_, err := f.store.GetBucket(t.Context(), bucket)
 		require.ErrorIs(t, err, client.ErrUnavailable)
+		_, err = f.store.GetBucket(bucketlisting.WithUndelivered(bucketlisting.WithoutUsage(t.Context())), bucket)
+		require.NoError(t, err)
 		f.putKeys("during")
 
 		f.cluster.Fabric.Reconnect(isolatedName)

@@ -27,3 +27,16 @@ func WithoutUsage(ctx context.Context) context.Context {
 func OmitsUsage(ctx context.Context) bool {
 	return ctx.Value(omitUsageKey{}) != nil
 }
+
+type acceptUndeliveredKey struct{}
+
+// WithUndelivered makes the client's GetBucket and ListBuckets return the state before or after a change that has not
+// reached every cell, instead of failing. It is for a caller that shows no configuration.
+func WithUndelivered(ctx context.Context) context.Context {
+	return context.WithValue(ctx, acceptUndeliveredKey{}, true)
+}
+
+// AcceptsUndelivered reports whether ctx derives from WithUndelivered.
+func AcceptsUndelivered(ctx context.Context) bool {
+	return ctx.Value(acceptUndeliveredKey{}) != nil
+}
