@@ -19,7 +19,7 @@ Bucket tags, Object Lock and notifications will add settings, and each could be 
 | Deliver the value of the one record that a command has changed | Chosen. The same page format, with a wider range of keys, fills a new or restored cell. |
 
 A command of the setting scope must name its record, or the program does not start. A bucket's record is its whole description, so a new field needs no code. A kind without a
-decoder is refused in several cells, and keeps a cell from being added; the change feed is one. `TestDeliveryGivesACellEveryRowOfASetting` applies an example of every such
+decoder is refused in several cells, and keeps a cell from being added. `TestDeliveryGivesACellEveryRowOfASetting` applies an example of every such
 mutation, delivers it, and compares all rows of the two stores.
 
 ## Decisions

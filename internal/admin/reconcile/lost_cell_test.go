@@ -85,6 +85,6 @@ func TestRemainingCellIsRestoredWithItsFeed(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, f.expected, f.readKeys())
 		f.cluster.StartSeparateCell(t)
-		require.ErrorContains(t, f.cluster.AddCell(t, 2), "cannot have a change feed")
+		require.NoError(t, f.cluster.AddCell(t, 2))
 	})
 }

@@ -119,7 +119,7 @@ func (m *mergedSettings) keepBucket(name string, other settings) {
 // copySettings gives the fenced cells the result of mergeSettings, which it returns, and all tombstones.
 func copySettings(ctx context.Context, cells []*cell) (*mergedSettings, error) {
 	merged, err := mergeSettings(ctx, cells)
-	if err != nil || len(cells) == 1 { // A sole cell may have settings that cannot be copied.
+	if err != nil || len(cells) == 1 { // A sole cell already has the merged settings.
 		return merged, err
 	}
 	// Only a cell that still has this command's token has kept its settings during the reads.
