@@ -69,6 +69,9 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Direct reads and the volume's cache](direct-reads.md)
 - [CPU and disk reads on the payload path](payload-path.md)
 - [Prototypes for cheaper gets](get-prototypes.md)
+- [Grouped writes for a round's lookups and reads](grouped-writes.md)
+- [The rest of a get's time](rest-of-a-get.md)
+- [Videos, ranges, listings and the other reads](other-reads.md)
 
 ## Consensus, witnesses and failover
 

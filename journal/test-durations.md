@@ -25,3 +25,9 @@ the state comparison 5%, the scrubber 4%, and most of the rest is RPC, allocatio
 | Slower heartbeats, a shorter retention or a smaller cluster in tests | Not tried. The tests would no longer run the product's timing or its followers. |
 
 So the CPU time of `client` is almost unchanged, and `.ci/test-races` still splits its race run into 4 processes.
+
+## Serial parents
+
+On an idle machine, `client` then took 53 s. The guess was CPU time again, but a trace of the garbage collector showed an almost empty heap for the first 20 s. Fourteen tests had parallel
+subtests without being parallel themselves, so they ran one after the other before any other test. With `t.Parallel` in each, one run on 32 idle cores took 17.6 s. The CPU time is
+unchanged, so 5 cores still take about 40 s.

@@ -12,8 +12,9 @@ const (
 	// maxReadDelay bounds the time for which the first read of a get waits for the other lookups of its round.
 	maxReadDelay = time.Millisecond
 	// The reads of a round share writes if it has minSharedReadCount lookups, and one for every maxVolumesPerRead volumes.
-	// Fewer would rarely meet on a connection (journal/grouped-writes.md).
-	minSharedReadCount = 4
+	// Fewer would rarely meet on a connection, and a few sequential callers would be slower
+	// (journal/grouped-writes.md).
+	minSharedReadCount = 16
 	maxVolumesPerRead  = 2
 )
 

@@ -22,11 +22,13 @@ type roundFixture struct {
 	router       *Router
 	state        atomic.Pointer[consensuspb.MemberState]
 	requestCount atomic.Int64
+	server       *rpc.Server
 }
 
 func runWithLeader(t *testing.T, test func(*testing.T, *roundFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f, fabric, server := &roundFixture{}, rpctest.NewFabric(), rpc.NewServer(slog.New(slog.DiscardHandler))
+		f.server = server
 		f.setCommitIndex(100)
 		server.SetIdentity("a:1", func() uint64 { return 7 })
 		protocol.MethodGetView.Handle(server, func(context.Context, *protocol.ViewRequest) (*protocol.View, error) {
