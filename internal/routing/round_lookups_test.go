@@ -55,13 +55,16 @@ func TestLookupsAreHeldUntilTheirRoundStartsAndOnlyManyShareReads(t *testing.T) 
 				})
 			}
 			synctest.Wait()
-			f.router.RequestViews() // This writes to the same connection.
+			lookups.Go(func() { // This writes to the same connection.
+				_, err := f.router.LookUp(t.Context(), &protocol.LookupRequest{Bucket: "b", Key: "other"})
+				assert.NoError(t, err)
+			})
 			time.Sleep(roundInterval - time.Nanosecond)
 			synctest.Wait()
-			require.Zero(t, arrivedCount.Load())
+			assert.EqualValues(t, 1, arrivedCount.Load())
 			time.Sleep(time.Nanosecond)
 			synctest.Wait()
-			require.EqualValues(t, lookupCount, arrivedCount.Load())
+			assert.EqualValues(t, 1+lookupCount, arrivedCount.Load())
 			lookups.Wait()
 		})
 	}

@@ -135,9 +135,10 @@ func (g *WriteGroup) addRequest(slots *connectionSlots, connection *clientConnec
 }
 
 // holdLocked is enqueueLocked for sendOnRelease.
-func (w *frameWriter) holdLocked(header frameHeader, message Message) (err error) {
-	if err := w.checkRoomLocked(message); err != nil {
-		return err
+func (w *frameWriter) holdLocked(expected expectation, header frameHeader, message Message) (err error) {
+	if expected != w.heldExpectation {
+		w.releaseHeldLocked()
+		w.heldExpectation = expected
 	}
 	w.held, err = w.appendFrameLocked(w.held, header, message)
 	return err
@@ -145,6 +146,10 @@ func (w *frameWriter) holdLocked(header frameHeader, message Message) (err error
 
 // releaseHeldLocked makes the held frames pending.
 func (w *frameWriter) releaseHeldLocked() {
+	if len(w.held) == 0 {
+		return
+	}
+	w.stateExpectationLocked(w.heldExpectation)
 	w.pending.encoded, w.held = append(w.pending.encoded, w.held...), w.held[:0]
 	if cap(w.held) > maxRetainedBatchBytes {
 		w.held = nil

@@ -26,6 +26,7 @@ type groupFixture struct {
 func runWithOpenConnection(t *testing.T, test func(*testing.T, *groupFixture)) {
 	runOnFabric(t, func(t *testing.T, fabric *rpctest.Fabric, server *rpc.Server, peer rpc.Peer) {
 		f := &groupFixture{fabric: fabric, peer: peer}
+		server.SetIdentity("server:1", func() uint64 { return 7 })
 		methodControl.HandleInline(server,
 			func(_ context.Context, request *protocol.Header, _ *buffer.Buffer, reply rpc.Reply[*protocol.Empty]) {
 				f.mutex.Lock()
@@ -99,9 +100,16 @@ func TestHeldRequestKeepsTheExpectationOfItsPeer(t *testing.T) {
 	runWithOpenConnection(t, func(t *testing.T, f *groupFixture) {
 		group := &rpc.WriteGroup{HoldsRequests: true}
 		group.AddMembers(2)
-		f.startAndLeave(group, "held")
-		f.startCall(f.peer.WithCluster(7), "other cluster")
-		require.Equal(t, []string{"held", "other cluster"}, f.takeNames())
+		member := rpc.GroupMember{Group: group}
+		refused := f.startCall(f.peer.WithCluster(8).WithGroupOf(&member), "other cluster")
+		member.Leave()
+		require.NoError(t, <-f.startCall(f.peer.WithCluster(7), "own cluster"))
+		require.Empty(t, refused)
+
+		(&rpc.GroupMember{Group: group}).Leave()
+		var refusal *rpc.WrongPeerError
+		require.ErrorAs(t, <-refused, &refusal)
+		require.Equal(t, []string{"own cluster"}, f.takeNames())
 	})
 }
 

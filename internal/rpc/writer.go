@@ -89,10 +89,11 @@ type frameWriter struct {
 	mutex    sync.Mutex
 	hasOwner bool
 	pending  frameBatch
-	// held has the frames of sendOnRelease, which no write takes. queuedBytes counts them.
-	held        []byte
-	queuedBytes int
-	isClosed    bool
+	// held has the frames of sendOnRelease, which no write takes. All have heldExpectation, and queuedBytes counts them.
+	heldExpectation expectation
+	held            []byte
+	queuedBytes     int
+	isClosed        bool
 	// lastWriteTime is the end of the last write, and pause the least time from then to the next one.
 	lastWriteTime time.Time
 	pause         time.Duration
@@ -134,18 +135,26 @@ func (w *frameWriter) enqueueRequest(
 ) error {
 	w.mutex.Lock()
 	defer w.unlockAndSend(mode)
-	if expected != w.expected {
-		w.releaseHeldLocked() // They belong to the previous statement.
-		statement := frameHeader{kind: kindRequest, methodID: expectationMethodID}
-		if err := w.enqueueLocked(statement, new(identityMessage(expected)), nil); err != nil {
-			return err
-		}
-		w.expected = expected
+	if err := w.checkRoomLocked(message); err != nil {
+		return err
 	}
 	if mode == sendOnRelease && payload == nil {
-		return w.holdLocked(header, message)
+		return w.holdLocked(expected, header, message)
 	}
+	w.stateExpectationLocked(expected)
 	return w.enqueueLocked(header, message, payload)
+}
+
+// stateExpectationLocked makes expected apply to the requests that are queued next. The writer must not be closed.
+func (w *frameWriter) stateExpectationLocked(expected expectation) {
+	if expected != w.expected {
+		statement := frameHeader{kind: kindRequest, methodID: expectationMethodID}
+		encoded, err := w.appendFrameLocked(w.pending.encoded, statement, new(identityMessage(expected)))
+		if err != nil {
+			panic(fmt.Sprintf("rpc: cannot encode the expectation %v: %v", expected, err))
+		}
+		w.pending.encoded, w.expected = encoded, expected
+	}
 }
 
 func (w *frameWriter) checkRoomLocked(message Message) error {
