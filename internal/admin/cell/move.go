@@ -104,7 +104,8 @@ func (m *mover) beginMove(ctx context.Context) (isFinished bool, _ error) {
 		return err == nil, err
 	}
 	move := destination.Move
-	if m.moveID = rand.Uint64() | 1; move.IsDestination() && move.PeerCell == source.Cell && move.DecodeSlots() == m.slots {
+	if m.moveID = rand.Uint64() | 1; move.IsDestination() && move.PeerCell == source.Cell &&
+		move.DecodeSlots() == m.slots {
 		if m.moveID = move.MoveId; move.Phase == protocol.SlotPhase_SLOT_ACCEPTED {
 			return false, nil
 		}
