@@ -62,6 +62,11 @@ type fixture struct {
 }
 
 func runWithSeparateCells(t *testing.T, cellCount int, test func(*testing.T, *fixture)) {
+	runWithVolumes(t, cellCount, 3, test)
+}
+
+// runWithVolumes starts separate cells with volumeCount volumes each.
+func runWithVolumes(t *testing.T, cellCount, volumeCount int, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{
@@ -69,7 +74,7 @@ func runWithSeparateCells(t *testing.T, cellCount int, test func(*testing.T, *fi
 			backups: backup.Directory{Path: t.TempDir()},
 		}
 		f.cluster = clustertest.StartSeparateCells(t, cellCount, clustertest.Config{
-			CoordinatorCount: 1, VolumeCount: 3, ConfigureCoordinator: f.configureCoordinator,
+			CoordinatorCount: 1, VolumeCount: volumeCount, ConfigureCoordinator: f.configureCoordinator,
 			ConfigureVolume: func(config *volume.Config) {
 				f.mutex.Lock()
 				defer f.mutex.Unlock()
