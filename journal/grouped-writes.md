@@ -47,7 +47,7 @@ On those cores, open loops gave 190; 197 µs before and 168; 190 after at 12,000
 **Wrong guess: that the wait for the round's start cost about 5 µs.** Holding the lookups gained nothing measurable by itself: 148; 163; 154 µs against 158; 150; 135. It stays, because
 it replaced the round's own counting with the mechanism that the reads need.
 
-The small changes gained 3 to 4% together. Each is below the noise, so these figures are their shares of the earlier profile:
+The small changes gained 3 to 4% together. Each is below the noise, so these figures are estimates from the profiles:
 
 | change | µs per get |
 |---|---|

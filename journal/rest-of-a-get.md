@@ -6,7 +6,7 @@ less than the 799 µs of 33daf671, is missed. This page accounts for the differe
 ## Profiles
 
 Each column is one run under `perf`, with the kernel, in µs per get for all servers. One gateway, 3 coordinators and the generator shared 5 cores of a busy machine with the
-volumes, so the totals exceed those of an idle one by 20 to 30%. The open loops ran at about 60% of the rate that these cores reach when the machine is quiet.
+volumes, so the totals exceed those of an idle one by 20 to 30%. The open loops ran at 60 to 87% of the saturated rate beside them.
 
 | volumes; load | 4 KB: 6; saturated | 6; 12,000/s | 30; saturated | 30; 8,000/s | photos: 6; saturated | 6; 3,000/s | 30; saturated | 30; 2,600/s |
 |---|---|---|---|---|---|---|---|---|
