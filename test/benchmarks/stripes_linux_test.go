@@ -22,7 +22,7 @@ const (
 var stripedPhotoCount = flag.Int("striped-photos", 2000, "number of 400 KB objects that BenchmarkStripes converts")
 
 // BenchmarkStripes reads the same photos as replicas, as 8+3 stripes on 12 volumes, and with 3 of those killed. It also
-// times the conversion.
+// times the conversion beside those gets, and the repair of a replaced disk, at a repair rate that limits neither.
 func BenchmarkStripes(b *testing.B) {
 	s := startScenario(b, scenarioOptions{
 		volumeCount: 12, disablesCache: true, meanBytes: stripedPhotoBytes,
@@ -35,6 +35,8 @@ func BenchmarkStripes(b *testing.B) {
 	s.measureGets("replicas")
 	b.ReportMetric(s.sumAllocatedBytes()/logicalBytes, "replicas-allocated-factor")
 
+	s.MustRun("repair-rate", "2GB/s")
+	load := s.warmUpLoad()
 	rules := []client.LifecycleRule{{ID: "cold", Transition: &client.Transition{}}}
 	require.NoError(b, s.NewClient().SetLifecycle(b.Context(), bucket, rules...))
 	s.waitForReport("a chunk is converted", func(r *health.Report) bool { return r.Stripes.ChunkCount > 0 })
@@ -42,7 +44,8 @@ func BenchmarkStripes(b *testing.B) {
 	s.waitForReport("all chunks are converted", func(r *health.Report) bool {
 		return r.Stripes.ChunkCount == uint64(*stripedPhotoCount)
 	})
-	b.ReportMetric(logicalBytes/1e6/time.Since(startTime).Seconds(), "conversion-MB/s")
+	b.ReportMetric(float64(*stripedPhotoCount)/time.Since(startTime).Seconds(), "conversions/s")
+	s.reportP99Latencies("conversion", load.stop())
 	s.waitForReport("the replicas are freed", func(r *health.Report) bool {
 		return float64(r.Usage.LiveBytes) < 1.6*logicalBytes
 	})
@@ -50,6 +53,15 @@ func BenchmarkStripes(b *testing.B) {
 	b.ReportMetric(float64(s.GetReport().Usage.LiveBytes)/logicalBytes, "stripes-live-factor")
 	b.ReportMetric(s.sumAllocatedBytes()/logicalBytes, "stripes-allocated-factor")
 	s.measureGets("stripes")
+
+	destroyNodes(s.Volumes[:1])
+	s.Volumes[0].Start()
+	s.waitForReport("a fragment is repaired", func(r *health.Report) bool { return r.Repair.CopiedCount > 0 })
+	startTime = time.Now()
+	report := s.waitForReport("every stripe is complete", func(r *health.Report) bool {
+		return r.Repair.UnderReplicatedCount == 0
+	})
+	b.ReportMetric(float64(report.Repair.CopiedCount)/time.Since(startTime).Seconds(), "reconstructions/s")
 
 	testcluster.KillNodes(s.Volumes[9:]...)
 	s.measureGets("degraded")
