@@ -2,6 +2,7 @@ package benchmarks_test
 
 import (
 	"flag"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -19,10 +20,13 @@ const (
 	stripedPhaseDuration = 3 * time.Second
 )
 
-var stripedPhotoCount = flag.Int("striped-photos", 2000, "number of 400 KB objects that BenchmarkStripes converts")
+var (
+	stripedPhotoCount = flag.Int("striped-photos", 2000, "number of 400 KB objects that BenchmarkStripes converts")
+	stripeRepairRate  = flag.String("stripe-repair-rate", "32MiB/s", "repair-rate of BenchmarkStripes")
+)
 
 // BenchmarkStripes reads the same photos as replicas, as 8+3 stripes on 12 volumes, and with 3 of those killed. It also
-// times the conversion beside those gets, and the repair of a replaced disk, at a repair rate that limits neither.
+// times the conversion beside those gets, and the repair of a replaced disk.
 func BenchmarkStripes(b *testing.B) {
 	s := startScenario(b, scenarioOptions{
 		volumeCount: 12, disablesCache: true, meanBytes: stripedPhotoBytes,
@@ -35,7 +39,7 @@ func BenchmarkStripes(b *testing.B) {
 	s.measureGets("replicas")
 	b.ReportMetric(s.sumAllocatedBytes()/logicalBytes, "replicas-allocated-factor")
 
-	s.MustRun("repair-rate", "2GB/s")
+	s.MustRun("repair-rate", *stripeRepairRate)
 	load := s.warmUpLoad()
 	rules := []client.LifecycleRule{{ID: "cold", Transition: &client.Transition{}}}
 	require.NoError(b, s.NewClient().SetLifecycle(b.Context(), bucket, rules...))
@@ -46,12 +50,10 @@ func BenchmarkStripes(b *testing.B) {
 	})
 	b.ReportMetric(float64(*stripedPhotoCount)/time.Since(startTime).Seconds(), "conversions/s")
 	s.reportP99Latencies("conversion", load.stop())
-	s.waitForReport("the replicas are freed", func(r *health.Report) bool {
-		return float64(r.Usage.LiveBytes) < 1.6*logicalBytes
+	s.waitForReport("the volumes have removed the replicas", func(r *health.Report) bool {
+		return float64(r.Usage.LiveBytes) < 2*logicalBytes
 	})
-	time.Sleep(stripedPhaseDuration)
-	b.ReportMetric(float64(s.GetReport().Usage.LiveBytes)/logicalBytes, "stripes-live-factor")
-	b.ReportMetric(s.sumAllocatedBytes()/logicalBytes, "stripes-allocated-factor")
+	b.ReportMetric(s.waitForStableAllocation()/logicalBytes, "stripes-allocated-factor")
 	s.measureGets("stripes")
 
 	destroyNodes(s.Volumes[:1])
@@ -85,4 +87,14 @@ func (s *scenario) measureGets(phase string) {
 	s.b.ReportMetric(report.Total[bench.OperationGet].P50Millis, phase+"-p50-ms")
 	s.b.ReportMetric(report.Total[bench.OperationGet].P99Millis, phase+"-p99-ms")
 	s.b.ReportMetric(1e6*seconds/(report.Rate*stripedPhaseDuration.Seconds()), phase+"-cpu-µs/get")
+}
+
+// waitForStableAllocation returns the disk space of the volumes once it has stopped shrinking.
+func (s *scenario) waitForStableAllocation() (allocatedBytes float64) {
+	for previousBytes := math.Inf(1); ; previousBytes = allocatedBytes {
+		time.Sleep(stripedPhaseDuration + time.Second)
+		if allocatedBytes = s.sumAllocatedBytes(); allocatedBytes >= previousBytes {
+			return allocatedBytes
+		}
+	}
 }
