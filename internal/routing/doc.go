@@ -22,6 +22,12 @@
 // key's second choice. The leader gets none while 3 other members are trusted. Up to a tenth of the lookups are sent to
 // a second member after twice the mean latency plus 2 ms.
 //
+// # Cells
+//
+// Cells keeps one Router for each cell, and derives a Map of the slots' owners from their views. CallOwner follows
+// Code_WRONG_CELL and waits out Code_SLOT_MOVING. Every cell has its own cluster ID, and a router accepts only the
+// views of its own cell number, so the check below also keeps a call out of another cell.
+//
 // # Identity of peers
 //
 // A caller states the address that it expects a node to advertise and, for a lookup or a call to the leader, the

@@ -51,17 +51,21 @@ func runWithBuckets(t *testing.T, test func(*fixture)) {
 	statePath := filepath.Join(t.TempDir(), "state")
 	synctest.Test(t, func(t *testing.T) {
 		cluster := clustertest.StartForTest(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 3})
-		connect := func(name string) *client.Client { return connectClient(t, cluster, name) }
-		f := &fixture{T: t, cluster: cluster, store: connect("test"), config: Config{
-			Source: connect("source"), SourceBucket: "source", Destination: NewClusterDestination(connect("copy"), "copy"),
-			StatePath: statePath, Concurrency: 20, IsOnce: true, Logger: slog.New(slog.DiscardHandler),
-			OnStatus: func(Status) {}, OnDifference: func(Difference) {}, StatusInterval: time.Second,
-		}}
-		require.NoError(t, f.store.CreateBucket(t.Context(), "source"))
-		require.NoError(t, f.store.CreateBucket(t.Context(), "copy"))
-		require.NoError(t, f.store.EnableFeed(t.Context(), "source", nil))
-		test(f)
+		test(newFixture(t, cluster, statePath))
 	})
+}
+
+func newFixture(t *testing.T, cluster *clustertest.Cluster, statePath string) *fixture {
+	connect := func(name string) *client.Client { return connectClient(t, cluster, name) }
+	f := &fixture{T: t, cluster: cluster, store: connect("test"), config: Config{
+		Source: connect("source"), SourceBucket: "source", Destination: NewClusterDestination(connect("copy"), "copy"),
+		StatePath: statePath, Concurrency: 20, IsOnce: true, Logger: slog.New(slog.DiscardHandler),
+		OnStatus: func(Status) {}, OnDifference: func(Difference) {}, StatusInterval: time.Second,
+	}}
+	require.NoError(t, f.store.CreateBucket(t.Context(), "source"))
+	require.NoError(t, f.store.CreateBucket(t.Context(), "copy"))
+	require.NoError(t, f.store.EnableFeed(t.Context(), "source", nil))
+	return f
 }
 
 func (f *fixture) put(key string, content io.Reader) {
