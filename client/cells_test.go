@@ -20,6 +20,7 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/slot"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
 
 const cellCount = 3
@@ -419,5 +420,27 @@ func TestGetLeavesAFormerOwnerThatIsDown(t *testing.T) {
 		isolateCell(cells.Cells[0])
 		time.AfterFunc(time.Second, func() { store.requireAbsent(findKeyInCell("other", 1)) })
 		store.requireContent(key, []byte("content"))
+	})
+}
+
+func TestEmptiedFirstCellDoesNotAnswerForTheOthers(t *testing.T) {
+	runWithCells(t, func(t *testing.T, running *fixture, cells *clustertest.Cells) {
+		key, lostKey := findKeyInCell("photo", 1), findKeyInCell("photo", 0)
+		running.putContent(key, []byte("content"))
+		running.putContent(lostKey, []byte("content"))
+		emptied := cells.Cells[0]
+		emptied.KillNodes()
+		for _, node := range slices.Concat(emptied.Coordinators, emptied.Volumes) {
+			node.FS = disktest.New()
+		}
+		require.NoError(t, emptied.RestartNodes())
+
+		for _, store := range []*fixture{running, running.connect(client.Config{OtherCells: listOtherCells(cells)})} {
+			store.requireContent(key, []byte("content"))
+			_, err := store.Head(t.Context(), bucket, lostKey)
+			require.ErrorIs(t, err, client.ErrUnavailable)
+			_, err = store.ListBuckets(t.Context())
+			require.ErrorIs(t, err, client.ErrUnavailable)
+		}
 	})
 }

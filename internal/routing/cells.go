@@ -2,7 +2,9 @@ package routing
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +27,8 @@ type Cells[T comparable] struct {
 	// nextChange is closed and replaced whenever a router's cellView changes.
 	nextChange atomic.Pointer[chan struct{}]
 	closed     chan struct{}
+	// possibleCells has the bit of each seed after the first, until that has answered as a cluster without cells.
+	possibleCells atomic.Uint64
 
 	mutex sync.Mutex
 	// entries holds every cell that has had a router, the seeds first.
@@ -54,6 +58,9 @@ func NewCells[T comparable](rpcClient *rpc.Client, seeds []Seed, newState func(*
 	c.current.Store(&Map[T]{})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for _, seed := range seeds[1:] {
+		c.possibleCells.Or(1 << seed.Number)
+	}
 	for _, seed := range seeds {
 		c.addEntry(seed)
 	}
@@ -102,7 +109,9 @@ func (c *Cells[T]) GetMap() *Map[T] {
 func (c *Cells[T]) addEntry(seed Seed) *cellEntry[T] {
 	router := New(c.rpcClient, seed.Addresses)
 	router.PinCluster(seed.ClusterID)
-	if len(c.entries) > 0 {
+	if len(c.entries) == 0 {
+		router.checkCellView = func(view *protocol.View) error { return c.checkFirstView(view, seed) }
+	} else {
 		first, trustTime := c.entries[0].router, time.Now().Add(firstSeedWait)
 		router.checkCellView = func(view *protocol.View) error { return c.checkView(view, seed, first, trustTime) }
 	}
@@ -116,11 +125,28 @@ func (c *Cells[T]) addEntry(seed Seed) *cellEntry[T] {
 	return entry
 }
 
+// checkFirstView refuses a cluster without cells at the addresses of the first seed, if another cell exists or may. A
+// cell whose nodes have all lost their disks forms such a cluster, and it would report every key as absent.
+func (c *Cells[T]) checkFirstView(view *protocol.View, seed Seed) error {
+	switch possibleCells := c.possibleCells.Load(); {
+	case getCompleteList(view) != nil:
+		return nil
+	case c.current.Load().List != nil:
+		return errors.New("belongs to a cluster without cells, expected one of several cells")
+	case possibleCells != 0 && seed.ClusterID == 0:
+		return fmt.Errorf("belongs to a cluster without cells, but the configured cell %d has not confirmed that",
+			bits.TrailingZeros64(possibleCells))
+	default:
+		return nil
+	}
+}
+
 // checkView returns an error unless view comes from the cell of seed, which is not that of the router first. A seed
 // without a cluster ID must match a cell list, or else have waited until trustTime for one.
 func (c *Cells[T]) checkView(view *protocol.View, seed Seed, first *Router, trustTime time.Time) error {
 	switch {
 	case getCompleteList(view) == nil:
+		c.possibleCells.And(^(1 << seed.Number))
 		return fmt.Errorf("belongs to a cluster without cells, expected cell %d", seed.Number)
 	case view.Cell != seed.Number:
 		return fmt.Errorf("belongs to cell %d, expected cell %d", view.Cell, seed.Number)
