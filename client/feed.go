@@ -89,6 +89,7 @@ func (c *Client) GetFeed(ctx context.Context, bucket string) (FeedInfo, error) {
 	if err != nil {
 		return FeedInfo{}, err
 	}
+	skipOrphanedEvents(feeds)
 	home := feeds[0].response
 	starts := newCellTexts(feeds, func(f cellFeed) string { return f.formatPosition(f.response.Feed.Start) })
 	ends := newCellTexts(feeds, func(f cellFeed) string { return f.formatPosition(f.response.Feed.End) })

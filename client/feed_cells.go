@@ -113,7 +113,7 @@ func (f cellFeed) formatPosition(position *protocol.FeedPosition) string {
 func takeNextEvent(feeds []cellFeed) (*protocol.FeedEvent, *cellFeed) {
 	var earliest *cellFeed
 	for index := range feeds {
-		if events := feeds[index].response.Events; len(events) > 0 && isPassable(events[0].Barrier, feeds) &&
+		if events := feeds[index].response.Events; len(events) > 0 && isPassable(events[0], feeds) &&
 			(earliest == nil || events[0].UnixMs < earliest.response.Events[0].UnixMs) {
 			earliest = &feeds[index]
 		}
@@ -127,10 +127,26 @@ func takeNextEvent(feeds []cellFeed) (*protocol.FeedEvent, *cellFeed) {
 	return event, earliest
 }
 
-// isPassable reports whether the events that barrier, which may be nil, follows have been taken from feeds.
-func isPassable(barrier *protocol.FeedBarrier, feeds []cellFeed) bool {
-	return barrier == nil || barrier.ResumeRevision != feeds[0].response.ResumeRevision ||
-		slices.ContainsFunc(feeds, func(feed cellFeed) bool {
-			return feed.number == barrier.Cell && feed.request.Position.Sequence >= barrier.Sequence
+// isPassable reports whether the events that precede event have been taken from feeds.
+func isPassable(event *protocol.FeedEvent, feeds []cellFeed) bool {
+	return !slices.ContainsFunc(event.Barriers, func(barrier *protocol.FeedBarrier) bool {
+		return !slices.ContainsFunc(feeds, func(feed cellFeed) bool {
+			return feed.number == barrier.Cell && feed.request.Position.Sequence >= barrier.Position.GetSequence()
 		})
+	})
+}
+
+// skipOrphanedEvents advances the start of each feed past the events that precede a discarded barrier. They could
+// otherwise follow newer events of their keys.
+func skipOrphanedEvents(feeds []cellFeed) {
+	for _, destination := range feeds {
+		for _, barrier := range destination.response.Feed.StartBarriers {
+			for _, source := range feeds {
+				feed := source.response.Feed
+				if source.number == barrier.Cell && barrier.Position.GetSequence() > feed.Start.Sequence {
+					feed.Start = barrier.Position
+				}
+			}
+		}
+	}
 }

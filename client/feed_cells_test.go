@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -82,6 +83,29 @@ func TestFeedKeepsTheOrderOfAKeyWhoseSlotMoves(t *testing.T) {
 	})
 }
 
+func TestOldestEventsOmitThoseBeforeADiscardedBarrier(t *testing.T) {
+	runWithCells(t, func(t *testing.T, store *fixture, cells *clustertest.Cells) {
+		require.NoError(t, store.EnableFeed(t.Context(), bucket, &client.FeedOptions{MaxBytes: 64 << 10}))
+		key, slots := findKeyInCell(strings.Repeat("k", 900), 0), slot.DivideEqually(0, cellCount)
+		// Only the last cell discards events, and the first is two moves away from it.
+		for number := range cellCount - 1 {
+			store.putContent(key, []byte("outdated"))
+			moveSlots(t, cells.Cells[number], cells.Cells[number+1], slots)
+		}
+		for range 100 {
+			store.putContent(key, []byte("current"))
+		}
+		unmoved := store.putContent(findKeyInCell("photo", 1), nil)
+		events, err := store.readEvents(client.FromOldest)
+		require.NoError(t, err)
+		events = slices.DeleteFunc(events, func(event client.Event) bool {
+			return event.Object.ETag == computeETag([]byte("current"))
+		})
+		require.Len(t, events, 1)
+		require.Equal(t, unmoved.Key, events[0].Object.Key)
+	})
+}
+
 func TestCursorOfSeveralCellsIsLostWithItsFeedOrACell(t *testing.T) {
 	runWithCells(t, func(t *testing.T, store *fixture, cells *clustertest.Cells) {
 		ctx := t.Context()
@@ -116,6 +140,10 @@ func TestCursorOfSeveralCellsIsLostWithItsFeedOrACell(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrFeedReplaced)
 		_, err = store.AdvanceFeedCheckpoint(ctx, bucket, checkpoint)
 		require.ErrorIs(t, err, client.ErrFeedReplaced)
+		store.putContent(findKeyInCell("photo", 2), nil)
+		events, err := store.readEvents(client.FromOldest)
+		require.NoError(t, err)
+		require.Len(t, events, 1)
 	})
 }
 

@@ -161,7 +161,8 @@ func (c *Client) readPage(ctx context.Context, bucket string, cursor Cursor) (Ev
 	page := EventPage{StartCursor: Cursor(previous.format()), Events: []Event{}}
 	texts := newCellTexts(feeds, func(f cellFeed) string { return f.formatPosition(f.request.Position) })
 	for event, source := takeNextEvent(feeds); event != nil; event, source = takeNextEvent(feeds) {
-		if texts.byNumber[source.number] = source.formatPosition(source.request.Position); event.Barrier != nil {
+		texts.byNumber[source.number] = source.formatPosition(source.request.Position)
+		if event.Kind == protocol.FeedEventKind_FEED_BARRIER {
 			continue
 		}
 		object := ObjectInfo{Key: event.Object.GetKey()}

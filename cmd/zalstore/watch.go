@@ -76,7 +76,7 @@ func followPages(
 
 // eventResult is the JSON form of an event.
 type eventResult struct {
-	Cell           int              `json:"cell,omitempty"`
+	Cell           int              `json:"cell"`
 	Sequence       int64            `json:"sequence"`
 	Time           time.Time        `json:"time"`
 	Kind           client.EventKind `json:"kind"`

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -51,4 +53,13 @@ func (f *Feed) GetSharedID() uint64 {
 		return f.OriginId
 	}
 	return f.Id
+}
+
+// MergeBarriers returns the latest of barriers for each cell, in ascending cell number. It modifies the slice.
+func MergeBarriers(barriers []*FeedBarrier) []*FeedBarrier {
+	slices.SortStableFunc(barriers, func(left, right *FeedBarrier) int {
+		return cmp.Or(cmp.Compare(left.Cell, right.Cell),
+			cmp.Compare(right.Position.GetSequence(), left.Position.GetSequence()))
+	})
+	return slices.CompactFunc(barriers, func(left, right *FeedBarrier) bool { return left.Cell == right.Cell })
 }

@@ -31,7 +31,7 @@ const (
 	// A version was removed by its ID. If that changed the current object, a FEED_PUT or FEED_DELETE follows.
 	FeedEventKind_FEED_DELETE_VERSION  FeedEventKind = 3
 	FeedEventKind_FEED_NONCURRENT_TAGS FeedEventKind = 4
-	// The cell has become the owner of further slots. The event has a barrier, and no object.
+	// The cell has become the owner of further slots. The event has barriers, and no object.
 	FeedEventKind_FEED_BARRIER FeedEventKind = 5
 )
 
@@ -258,7 +258,10 @@ type Feed struct {
 	// When the task that removes old events is due, or 0 if there is none.
 	TrimLogTime int64 `protobuf:"varint,8,opt,name=trim_log_time,json=trimLogTime,proto3" json:"trim_log_time,omitempty"`
 	// Each cell records the events of its own keys. This is the id in the cell that has enabled the feed, unless equal.
-	OriginId      uint64 `protobuf:"varint,9,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
+	OriginId uint64 `protobuf:"varint,9,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
+	// Those of the last FEED_BARRIER before start, and before end.
+	StartBarriers []*FeedBarrier `protobuf:"bytes,10,rep,name=start_barriers,json=startBarriers,proto3" json:"start_barriers,omitempty"`
+	EndBarriers   []*FeedBarrier `protobuf:"bytes,11,rep,name=end_barriers,json=endBarriers,proto3" json:"end_barriers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +359,20 @@ func (x *Feed) GetOriginId() uint64 {
 	return 0
 }
 
+func (x *Feed) GetStartBarriers() []*FeedBarrier {
+	if x != nil {
+		return x.StartBarriers
+	}
+	return nil
+}
+
+func (x *Feed) GetEndBarriers() []*FeedBarrier {
+	if x != nil {
+		return x.EndBarriers
+	}
+	return nil
+}
+
 // FeedEvent is one change of a key.
 type FeedEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -366,8 +383,8 @@ type FeedEvent struct {
 	UnixMs  int64   `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	LogTime int64   `protobuf:"varint,4,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
 	// Of the position that follows the event.
-	Digest        uint32       `protobuf:"fixed32,5,opt,name=digest,proto3" json:"digest,omitempty"`
-	Barrier       *FeedBarrier `protobuf:"bytes,6,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	Digest        uint32         `protobuf:"fixed32,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	Barriers      []*FeedBarrier `protobuf:"bytes,6,rep,name=barriers,proto3" json:"barriers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,22 +454,21 @@ func (x *FeedEvent) GetDigest() uint32 {
 	return 0
 }
 
-func (x *FeedEvent) GetBarrier() *FeedBarrier {
+func (x *FeedEvent) GetBarriers() []*FeedBarrier {
 	if x != nil {
-		return x.Barrier
+		return x.Barriers
 	}
 	return nil
 }
 
-// FeedBarrier keeps the events of a moved key in order. A reader passes it once it has read the first sequence events of
-// cell, or at once under another resume revision.
+// FeedBarrier keeps the events of a moved key in order: the events of cell up to position precede it. A list of barriers
+// is in ascending cell number, and includes the barriers that precede those events in turn.
 type FeedBarrier struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Cell           uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Sequence       uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	ResumeRevision uint64                 `protobuf:"varint,3,opt,name=resume_revision,json=resumeRevision,proto3" json:"resume_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Position      *FeedPosition          `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedBarrier) Reset() {
@@ -492,18 +508,11 @@ func (x *FeedBarrier) GetCell() uint32 {
 	return 0
 }
 
-func (x *FeedBarrier) GetSequence() uint64 {
+func (x *FeedBarrier) GetPosition() *FeedPosition {
 	if x != nil {
-		return x.Sequence
+		return x.Position
 	}
-	return 0
-}
-
-func (x *FeedBarrier) GetResumeRevision() uint64 {
-	if x != nil {
-		return x.ResumeRevision
-	}
-	return 0
+	return nil
 }
 
 // ReadFeedRequest asks for the events that follow position, or only for the feed's state if that is absent.
@@ -721,7 +730,7 @@ const file_internal_protocol_feed_proto_rawDesc = "" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"B\n" +
 	"\fFeedPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\aR\x06digest\"\xc5\x02\n" +
+	"\x06digest\x18\x02 \x01(\aR\x06digest\"\xc3\x03\n" +
 	"\x04Feed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\x12\x1b\n" +
@@ -732,18 +741,20 @@ const file_internal_protocol_feed_proto_rawDesc = "" +
 	"addedBytes\x12#\n" +
 	"\rremoved_bytes\x18\a \x01(\x04R\fremovedBytes\x12\"\n" +
 	"\rtrim_log_time\x18\b \x01(\x03R\vtrimLogTime\x12\x1b\n" +
-	"\torigin_id\x18\t \x01(\x04R\boriginId\"\xe8\x01\n" +
+	"\torigin_id\x18\t \x01(\x04R\boriginId\x12?\n" +
+	"\x0estart_barriers\x18\n" +
+	" \x03(\v2\x18.zalstore.v1.FeedBarrierR\rstartBarriers\x12;\n" +
+	"\fend_barriers\x18\v \x03(\v2\x18.zalstore.v1.FeedBarrierR\vendBarriers\"\xea\x01\n" +
 	"\tFeedEvent\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.zalstore.v1.FeedEventKindR\x04kind\x12+\n" +
 	"\x06object\x18\x02 \x01(\v2\x13.zalstore.v1.ObjectR\x06object\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x19\n" +
 	"\blog_time\x18\x04 \x01(\x03R\alogTime\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\aR\x06digest\x122\n" +
-	"\abarrier\x18\x06 \x01(\v2\x18.zalstore.v1.FeedBarrierR\abarrier\"f\n" +
+	"\x06digest\x18\x05 \x01(\aR\x06digest\x124\n" +
+	"\bbarriers\x18\x06 \x03(\v2\x18.zalstore.v1.FeedBarrierR\bbarriers\"X\n" +
 	"\vFeedBarrier\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fresume_revision\x18\x03 \x01(\x04R\x0eresumeRevision\"\xd8\x02\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x125\n" +
+	"\bposition\x18\x02 \x01(\v2\x19.zalstore.v1.FeedPositionR\bposition\"\xd8\x02\n" +
 	"\x0fReadFeedRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1d\n" +
 	"\n" +
@@ -801,19 +812,22 @@ var file_internal_protocol_feed_proto_goTypes = []any{
 var file_internal_protocol_feed_proto_depIdxs = []int32{
 	3,  // 0: zalstore.v1.Feed.start:type_name -> zalstore.v1.FeedPosition
 	3,  // 1: zalstore.v1.Feed.end:type_name -> zalstore.v1.FeedPosition
-	0,  // 2: zalstore.v1.FeedEvent.kind:type_name -> zalstore.v1.FeedEventKind
-	9,  // 3: zalstore.v1.FeedEvent.object:type_name -> zalstore.v1.Object
-	6,  // 4: zalstore.v1.FeedEvent.barrier:type_name -> zalstore.v1.FeedBarrier
-	3,  // 5: zalstore.v1.ReadFeedRequest.position:type_name -> zalstore.v1.FeedPosition
-	10, // 6: zalstore.v1.ReadFeedRequest.mark:type_name -> zalstore.v1.Mark
-	4,  // 7: zalstore.v1.ReadFeedResponse.feed:type_name -> zalstore.v1.Feed
-	5,  // 8: zalstore.v1.ReadFeedResponse.events:type_name -> zalstore.v1.FeedEvent
-	10, // 9: zalstore.v1.ReadFeedResponse.mark:type_name -> zalstore.v1.Mark
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 2: zalstore.v1.Feed.start_barriers:type_name -> zalstore.v1.FeedBarrier
+	6,  // 3: zalstore.v1.Feed.end_barriers:type_name -> zalstore.v1.FeedBarrier
+	0,  // 4: zalstore.v1.FeedEvent.kind:type_name -> zalstore.v1.FeedEventKind
+	9,  // 5: zalstore.v1.FeedEvent.object:type_name -> zalstore.v1.Object
+	6,  // 6: zalstore.v1.FeedEvent.barriers:type_name -> zalstore.v1.FeedBarrier
+	3,  // 7: zalstore.v1.FeedBarrier.position:type_name -> zalstore.v1.FeedPosition
+	3,  // 8: zalstore.v1.ReadFeedRequest.position:type_name -> zalstore.v1.FeedPosition
+	10, // 9: zalstore.v1.ReadFeedRequest.mark:type_name -> zalstore.v1.Mark
+	4,  // 10: zalstore.v1.ReadFeedResponse.feed:type_name -> zalstore.v1.Feed
+	5,  // 11: zalstore.v1.ReadFeedResponse.events:type_name -> zalstore.v1.FeedEvent
+	10, // 12: zalstore.v1.ReadFeedResponse.mark:type_name -> zalstore.v1.Mark
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_feed_proto_init() }

@@ -88,6 +88,20 @@ func (m *Feed) CloneVT() *Feed {
 	r.RemovedBytes = m.RemovedBytes
 	r.TrimLogTime = m.TrimLogTime
 	r.OriginId = m.OriginId
+	if rhs := m.StartBarriers; rhs != nil {
+		tmpContainer := make([]*FeedBarrier, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.StartBarriers = tmpContainer
+	}
+	if rhs := m.EndBarriers; rhs != nil {
+		tmpContainer := make([]*FeedBarrier, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.EndBarriers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -109,7 +123,13 @@ func (m *FeedEvent) CloneVT() *FeedEvent {
 	r.UnixMs = m.UnixMs
 	r.LogTime = m.LogTime
 	r.Digest = m.Digest
-	r.Barrier = m.Barrier.CloneVT()
+	if rhs := m.Barriers; rhs != nil {
+		tmpContainer := make([]*FeedBarrier, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Barriers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -127,8 +147,7 @@ func (m *FeedBarrier) CloneVT() *FeedBarrier {
 	}
 	r := new(FeedBarrier)
 	r.Cell = m.Cell
-	r.Sequence = m.Sequence
-	r.ResumeRevision = m.ResumeRevision
+	r.Position = m.Position.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -296,6 +315,40 @@ func (this *Feed) EqualVT(that *Feed) bool {
 	if this.OriginId != that.OriginId {
 		return false
 	}
+	if len(this.StartBarriers) != len(that.StartBarriers) {
+		return false
+	}
+	for i, vx := range this.StartBarriers {
+		vy := that.StartBarriers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &FeedBarrier{}
+			}
+			if q == nil {
+				q = &FeedBarrier{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.EndBarriers) != len(that.EndBarriers) {
+		return false
+	}
+	for i, vx := range this.EndBarriers {
+		vy := that.EndBarriers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &FeedBarrier{}
+			}
+			if q == nil {
+				q = &FeedBarrier{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -327,8 +380,22 @@ func (this *FeedEvent) EqualVT(that *FeedEvent) bool {
 	if this.Digest != that.Digest {
 		return false
 	}
-	if !this.Barrier.EqualVT(that.Barrier) {
+	if len(this.Barriers) != len(that.Barriers) {
 		return false
+	}
+	for i, vx := range this.Barriers {
+		vy := that.Barriers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &FeedBarrier{}
+			}
+			if q == nil {
+				q = &FeedBarrier{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -349,10 +416,7 @@ func (this *FeedBarrier) EqualVT(that *FeedBarrier) bool {
 	if this.Cell != that.Cell {
 		return false
 	}
-	if this.Sequence != that.Sequence {
-		return false
-	}
-	if this.ResumeRevision != that.ResumeRevision {
+	if !this.Position.EqualVT(that.Position) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -620,6 +684,30 @@ func (m *Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EndBarriers) > 0 {
+		for iNdEx := len(m.EndBarriers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.EndBarriers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
+	if len(m.StartBarriers) > 0 {
+		for iNdEx := len(m.StartBarriers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.StartBarriers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if m.OriginId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginId))
 		i--
@@ -708,15 +796,17 @@ func (m *FeedEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Barrier != nil {
-		size, err := m.Barrier.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.Barriers) > 0 {
+		for iNdEx := len(m.Barriers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Barriers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x32
 	}
 	if m.Digest != 0 {
 		i -= 4
@@ -782,15 +872,15 @@ func (m *FeedBarrier) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ResumeRevision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeRevision))
+	if m.Position != nil {
+		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x18
-	}
-	if m.Sequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
-		i--
-		dAtA[i] = 0x10
+		dAtA[i] = 0x12
 	}
 	if m.Cell != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cell))
@@ -1065,6 +1155,18 @@ func (m *Feed) SizeVT() (n int) {
 	if m.OriginId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginId))
 	}
+	if len(m.StartBarriers) > 0 {
+		for _, e := range m.StartBarriers {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.EndBarriers) > 0 {
+		for _, e := range m.EndBarriers {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1091,9 +1193,11 @@ func (m *FeedEvent) SizeVT() (n int) {
 	if m.Digest != 0 {
 		n += 5
 	}
-	if m.Barrier != nil {
-		l = m.Barrier.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.Barriers) > 0 {
+		for _, e := range m.Barriers {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1108,11 +1212,9 @@ func (m *FeedBarrier) SizeVT() (n int) {
 	if m.Cell != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cell))
 	}
-	if m.Sequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
-	}
-	if m.ResumeRevision != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumeRevision))
+	if m.Position != nil {
+		l = m.Position.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1710,6 +1812,74 @@ func (m *Feed) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartBarriers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StartBarriers = append(m.StartBarriers, &FeedBarrier{})
+			if err := m.StartBarriers[len(m.StartBarriers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndBarriers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EndBarriers = append(m.EndBarriers, &FeedBarrier{})
+			if err := m.EndBarriers[len(m.EndBarriers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1866,7 +2036,7 @@ func (m *FeedEvent) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 4
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Barrier", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Barriers", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1893,10 +2063,8 @@ func (m *FeedEvent) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Barrier == nil {
-				m.Barrier = &FeedBarrier{}
-			}
-			if err := m.Barrier.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Barriers = append(m.Barriers, &FeedBarrier{})
+			if err := m.Barriers[len(m.Barriers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1971,10 +2139,10 @@ func (m *FeedBarrier) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Position", wireType)
 			}
-			m.Sequence = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1984,30 +2152,28 @@ func (m *FeedBarrier) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Sequence |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ResumeRevision", wireType)
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
 			}
-			m.ResumeRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ResumeRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
 			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Position == nil {
+				m.Position = &FeedPosition{}
+			}
+			if err := m.Position.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

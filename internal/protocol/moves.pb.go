@@ -429,11 +429,12 @@ func (x *SlotOffer) GetFeedEnds() []*FeedEnd {
 	return nil
 }
 
-// FeedEnd is the number of events that a cell has recorded in the feed for which Feed.GetSharedID returns shared_id.
+// FeedEnd describes the feed for which Feed.GetSharedID returns shared_id.
 type FeedEnd struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SharedId      uint64                 `protobuf:"varint,1,opt,name=shared_id,json=sharedId,proto3" json:"shared_id,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	SharedId uint64                 `protobuf:"varint,1,opt,name=shared_id,json=sharedId,proto3" json:"shared_id,omitempty"`
+	// Its Feed.end_barriers, and one for its own end.
+	Barriers      []*FeedBarrier `protobuf:"bytes,2,rep,name=barriers,proto3" json:"barriers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,11 +476,11 @@ func (x *FeedEnd) GetSharedId() uint64 {
 	return 0
 }
 
-func (x *FeedEnd) GetSequence() uint64 {
+func (x *FeedEnd) GetBarriers() []*FeedBarrier {
 	if x != nil {
-		return x.Sequence
+		return x.Barriers
 	}
-	return 0
+	return nil
 }
 
 // MoveCommand is one step of a move.
@@ -2285,7 +2286,7 @@ var File_internal_protocol_moves_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_moves_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/moves.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/slots.proto\x1a\x1dinternal/protocol/types.proto\"\xc2\x03\n" +
+	"\x1dinternal/protocol/moves.proto\x12\vzalstore.v1\x1a\x1cinternal/protocol/feed.proto\x1a\x1dinternal/protocol/slots.proto\x1a\x1dinternal/protocol/types.proto\"\xc2\x03\n" +
 	"\x04Move\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x06R\x06moveId\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\fR\x05slots\x12\x1b\n" +
@@ -2326,10 +2327,10 @@ const file_internal_protocol_moves_proto_rawDesc = "" +
 	"\x11settings_revision\x18\t \x01(\x04R\x10settingsRevision\x12\x17\n" +
 	"\aunix_ms\x18\n" +
 	" \x01(\x03R\x06unixMs\x121\n" +
-	"\tfeed_ends\x18\v \x03(\v2\x14.zalstore.v1.FeedEndR\bfeedEnds\"B\n" +
+	"\tfeed_ends\x18\v \x03(\v2\x14.zalstore.v1.FeedEndR\bfeedEnds\"\\\n" +
 	"\aFeedEnd\x12\x1b\n" +
-	"\tshared_id\x18\x01 \x01(\x04R\bsharedId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xc3\x04\n" +
+	"\tshared_id\x18\x01 \x01(\x04R\bsharedId\x124\n" +
+	"\bbarriers\x18\x02 \x03(\v2\x18.zalstore.v1.FeedBarrierR\bbarriers\"\xc3\x04\n" +
 	"\vMoveCommand\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x06R\x06moveId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12;\n" +
@@ -2503,10 +2504,11 @@ var file_internal_protocol_moves_proto_goTypes = []any{
 	(*RaiseTermRequest)(nil),    // 27: zalstore.v1.RaiseTermRequest
 	(*HandOverRequest)(nil),     // 28: zalstore.v1.HandOverRequest
 	(SlotPhase)(0),              // 29: zalstore.v1.SlotPhase
-	(*SlotRange)(nil),           // 30: zalstore.v1.SlotRange
-	(*Chunk)(nil),               // 31: zalstore.v1.Chunk
-	(*Part)(nil),                // 32: zalstore.v1.Part
-	(*SlotTable)(nil),           // 33: zalstore.v1.SlotTable
+	(*FeedBarrier)(nil),         // 30: zalstore.v1.FeedBarrier
+	(*SlotRange)(nil),           // 31: zalstore.v1.SlotRange
+	(*Chunk)(nil),               // 32: zalstore.v1.Chunk
+	(*Part)(nil),                // 33: zalstore.v1.Part
+	(*SlotTable)(nil),           // 34: zalstore.v1.SlotTable
 }
 var file_internal_protocol_moves_proto_depIdxs = []int32{
 	29, // 0: zalstore.v1.Move.phase:type_name -> zalstore.v1.SlotPhase
@@ -2515,40 +2517,41 @@ var file_internal_protocol_moves_proto_depIdxs = []int32{
 	2,  // 3: zalstore.v1.Move.progress:type_name -> zalstore.v1.ImportProgress
 	1,  // 4: zalstore.v1.ImportProgress.scanned:type_name -> zalstore.v1.RowTotals
 	4,  // 5: zalstore.v1.SlotOffer.feed_ends:type_name -> zalstore.v1.FeedEnd
-	6,  // 6: zalstore.v1.MoveCommand.begin_import:type_name -> zalstore.v1.BeginMove
-	6,  // 7: zalstore.v1.MoveCommand.begin_export:type_name -> zalstore.v1.BeginMove
-	1,  // 8: zalstore.v1.MoveCommand.add_initial_rows:type_name -> zalstore.v1.RowTotals
-	3,  // 9: zalstore.v1.MoveCommand.accept:type_name -> zalstore.v1.SlotOffer
-	30, // 10: zalstore.v1.MoveCommand.finish_drop:type_name -> zalstore.v1.SlotRange
-	7,  // 11: zalstore.v1.ImportCommand.item:type_name -> zalstore.v1.MoveItem
-	12, // 12: zalstore.v1.ImportCommand.remove_version:type_name -> zalstore.v1.VersionIdentity
-	10, // 13: zalstore.v1.ImportCommand.put_upload:type_name -> zalstore.v1.PutUpload
-	16, // 14: zalstore.v1.ImportCommand.put_part:type_name -> zalstore.v1.MovedPart
-	23, // 15: zalstore.v1.ImportCommand.add_outcomes:type_name -> zalstore.v1.OutcomePage
-	11, // 16: zalstore.v1.ImportCommand.advance:type_name -> zalstore.v1.AdvanceImport
-	15, // 17: zalstore.v1.PutUpload.upload:type_name -> zalstore.v1.MovedUpload
-	2,  // 18: zalstore.v1.AdvanceImport.start:type_name -> zalstore.v1.ImportProgress
-	2,  // 19: zalstore.v1.AdvanceImport.end:type_name -> zalstore.v1.ImportProgress
-	12, // 20: zalstore.v1.MovedVersion.identity:type_name -> zalstore.v1.VersionIdentity
-	14, // 21: zalstore.v1.MovedVersion.chunk:type_name -> zalstore.v1.MovedChunk
-	31, // 22: zalstore.v1.MovedChunk.chunk:type_name -> zalstore.v1.Chunk
-	32, // 23: zalstore.v1.MovedPart.description:type_name -> zalstore.v1.Part
-	13, // 24: zalstore.v1.ItemRows.versions:type_name -> zalstore.v1.MovedVersion
-	15, // 25: zalstore.v1.ItemRows.upload:type_name -> zalstore.v1.MovedUpload
-	16, // 26: zalstore.v1.ItemRows.parts:type_name -> zalstore.v1.MovedPart
-	14, // 27: zalstore.v1.ItemRows.chunks:type_name -> zalstore.v1.MovedChunk
-	7,  // 28: zalstore.v1.ReadItemsRequest.items:type_name -> zalstore.v1.MoveItem
-	17, // 29: zalstore.v1.ItemRowsPage.rows:type_name -> zalstore.v1.ItemRows
-	7,  // 30: zalstore.v1.ItemPage.items:type_name -> zalstore.v1.MoveItem
-	1,  // 31: zalstore.v1.ItemPage.scanned:type_name -> zalstore.v1.RowTotals
-	24, // 32: zalstore.v1.OutcomePage.outcomes:type_name -> zalstore.v1.MovedOutcome
-	33, // 33: zalstore.v1.MoveState.slot_table:type_name -> zalstore.v1.SlotTable
-	0,  // 34: zalstore.v1.MoveState.move:type_name -> zalstore.v1.Move
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	30, // 6: zalstore.v1.FeedEnd.barriers:type_name -> zalstore.v1.FeedBarrier
+	6,  // 7: zalstore.v1.MoveCommand.begin_import:type_name -> zalstore.v1.BeginMove
+	6,  // 8: zalstore.v1.MoveCommand.begin_export:type_name -> zalstore.v1.BeginMove
+	1,  // 9: zalstore.v1.MoveCommand.add_initial_rows:type_name -> zalstore.v1.RowTotals
+	3,  // 10: zalstore.v1.MoveCommand.accept:type_name -> zalstore.v1.SlotOffer
+	31, // 11: zalstore.v1.MoveCommand.finish_drop:type_name -> zalstore.v1.SlotRange
+	7,  // 12: zalstore.v1.ImportCommand.item:type_name -> zalstore.v1.MoveItem
+	12, // 13: zalstore.v1.ImportCommand.remove_version:type_name -> zalstore.v1.VersionIdentity
+	10, // 14: zalstore.v1.ImportCommand.put_upload:type_name -> zalstore.v1.PutUpload
+	16, // 15: zalstore.v1.ImportCommand.put_part:type_name -> zalstore.v1.MovedPart
+	23, // 16: zalstore.v1.ImportCommand.add_outcomes:type_name -> zalstore.v1.OutcomePage
+	11, // 17: zalstore.v1.ImportCommand.advance:type_name -> zalstore.v1.AdvanceImport
+	15, // 18: zalstore.v1.PutUpload.upload:type_name -> zalstore.v1.MovedUpload
+	2,  // 19: zalstore.v1.AdvanceImport.start:type_name -> zalstore.v1.ImportProgress
+	2,  // 20: zalstore.v1.AdvanceImport.end:type_name -> zalstore.v1.ImportProgress
+	12, // 21: zalstore.v1.MovedVersion.identity:type_name -> zalstore.v1.VersionIdentity
+	14, // 22: zalstore.v1.MovedVersion.chunk:type_name -> zalstore.v1.MovedChunk
+	32, // 23: zalstore.v1.MovedChunk.chunk:type_name -> zalstore.v1.Chunk
+	33, // 24: zalstore.v1.MovedPart.description:type_name -> zalstore.v1.Part
+	13, // 25: zalstore.v1.ItemRows.versions:type_name -> zalstore.v1.MovedVersion
+	15, // 26: zalstore.v1.ItemRows.upload:type_name -> zalstore.v1.MovedUpload
+	16, // 27: zalstore.v1.ItemRows.parts:type_name -> zalstore.v1.MovedPart
+	14, // 28: zalstore.v1.ItemRows.chunks:type_name -> zalstore.v1.MovedChunk
+	7,  // 29: zalstore.v1.ReadItemsRequest.items:type_name -> zalstore.v1.MoveItem
+	17, // 30: zalstore.v1.ItemRowsPage.rows:type_name -> zalstore.v1.ItemRows
+	7,  // 31: zalstore.v1.ItemPage.items:type_name -> zalstore.v1.MoveItem
+	1,  // 32: zalstore.v1.ItemPage.scanned:type_name -> zalstore.v1.RowTotals
+	24, // 33: zalstore.v1.OutcomePage.outcomes:type_name -> zalstore.v1.MovedOutcome
+	34, // 34: zalstore.v1.MoveState.slot_table:type_name -> zalstore.v1.SlotTable
+	0,  // 35: zalstore.v1.MoveState.move:type_name -> zalstore.v1.Move
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_moves_proto_init() }
@@ -2556,6 +2559,7 @@ func file_internal_protocol_moves_proto_init() {
 	if File_internal_protocol_moves_proto != nil {
 		return
 	}
+	file_internal_protocol_feed_proto_init()
 	file_internal_protocol_slots_proto_init()
 	file_internal_protocol_types_proto_init()
 	file_internal_protocol_moves_proto_msgTypes[5].OneofWrappers = []any{

@@ -135,7 +135,13 @@ func (m *FeedEnd) CloneVT() *FeedEnd {
 	}
 	r := new(FeedEnd)
 	r.SharedId = m.SharedId
-	r.Sequence = m.Sequence
+	if rhs := m.Barriers; rhs != nil {
+		tmpContainer := make([]*FeedBarrier, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Barriers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1072,8 +1078,22 @@ func (this *FeedEnd) EqualVT(that *FeedEnd) bool {
 	if this.SharedId != that.SharedId {
 		return false
 	}
-	if this.Sequence != that.Sequence {
+	if len(this.Barriers) != len(that.Barriers) {
 		return false
+	}
+	for i, vx := range this.Barriers {
+		vy := that.Barriers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &FeedBarrier{}
+			}
+			if q == nil {
+				q = &FeedBarrier{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2606,10 +2626,17 @@ func (m *FeedEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Sequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
-		i--
-		dAtA[i] = 0x10
+	if len(m.Barriers) > 0 {
+		for iNdEx := len(m.Barriers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Barriers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
 	}
 	if m.SharedId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedId))
@@ -4460,8 +4487,11 @@ func (m *FeedEnd) SizeVT() (n int) {
 	if m.SharedId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SharedId))
 	}
-	if m.Sequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	if len(m.Barriers) > 0 {
+		for _, e := range m.Barriers {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6101,10 +6131,10 @@ func (m *FeedEnd) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Barriers", wireType)
 			}
-			m.Sequence = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6114,11 +6144,26 @@ func (m *FeedEnd) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Sequence |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Barriers = append(m.Barriers, &FeedBarrier{})
+			if err := m.Barriers[len(m.Barriers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -197,8 +197,8 @@ type LookupResponse struct {
 	IsPublic bool `protobuf:"varint,8,opt,name=is_public,json=isPublic,proto3" json:"is_public,omitempty"`
 	// Set instead of object, and only for a request with accepts_delete_marker.
 	DeleteMarker *Object `protobuf:"bytes,9,opt,name=delete_marker,json=deleteMarker,proto3" json:"delete_marker,omitempty"`
-	// If valid_index is not 0, no round has confirmed the response. It reflects the entries of the sender's log, committed
-	// or not, up to that index, whose entry has valid_term.
+	// If valid_index is not 0, no round has confirmed the response. It reflects the entries of the sender's log,
+	// committed or not, up to that index, whose entry has valid_term.
 	ValidIndex uint64    `protobuf:"varint,20,opt,name=valid_index,json=validIndex,proto3" json:"valid_index,omitempty"`
 	ValidTerm  uint64    `protobuf:"varint,21,opt,name=valid_term,json=validTerm,proto3" json:"valid_term,omitempty"`
 	ClusterId  ClusterID `protobuf:"fixed64,22,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -352,8 +352,8 @@ type Query struct {
 	//	*Query_ListVersions
 	Operation        isQuery_Operation `protobuf_oneof:"operation"`
 	SupportedVersion ClusterVersion    `protobuf:"varint,15,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	// GetBucket and ListBuckets are answered even while a change of a bucket has not reached every cell (R32). Another cell
-	// may then answer differently, so the caller must not show the configuration.
+	// GetBucket and ListBuckets are answered even while a change of a bucket has not reached every cell (R32). Another
+	// cell may then answer differently, so the caller must not show the configuration.
 	AcceptsUndelivered bool `protobuf:"varint,140,opt,name=accepts_undelivered,json=acceptsUndelivered,proto3" json:"accepts_undelivered,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

@@ -52,25 +52,38 @@ func (m *Machine) listBucketsWithFeeds() (buckets []*bucket) {
 // listFeedEnds returns protocol.SlotOffer.FeedEnds.
 func (m *Machine) listFeedEnds() (ends []*protocol.FeedEnd) {
 	for _, b := range m.listBucketsWithFeeds() {
-		if sequence := b.feed.End.Sequence; sequence > 0 {
-			ends = append(ends, &protocol.FeedEnd{SharedId: b.feed.GetSharedID(), Sequence: sequence})
+		if f := b.feed; f.End.Sequence > 0 {
+			own := &protocol.FeedBarrier{Cell: m.cells.Cell, Position: f.End.CloneVT()}
+			barriers := protocol.MergeBarriers(append(slices.Clone(f.EndBarriers), own))
+			ends = append(ends, &protocol.FeedEnd{SharedId: f.GetSharedID(), Barriers: barriers})
 		}
 	}
 	return ends
 }
 
-// recordBarriers precedes the first event of the slots that sourceCell has offered with ends.
-func (m *Machine) recordBarriers(sourceCell uint32, ends []*protocol.FeedEnd) {
-	sequences := map[uint64]uint64{}
+// recordBarriers precedes the first event of the slots whose offer has ends.
+func (m *Machine) recordBarriers(ends []*protocol.FeedEnd) {
+	offered := map[uint64][]*protocol.FeedBarrier{}
 	for _, end := range ends {
-		sequences[end.SharedId] = end.Sequence
+		offered[end.SharedId] = end.Barriers
 	}
 	for _, b := range m.listBucketsWithFeeds() {
-		if sequence := sequences[b.feed.GetSharedID()]; sequence > 0 {
+		if barriers := offered[b.feed.GetSharedID()]; len(barriers) > 0 {
+			barriers = protocol.MergeBarriers(slices.Concat(b.feed.EndBarriers, barriers))
+			m.buckets.changeFeed(b).EndBarriers = barriers
 			m.appendEvent(b, &protocol.FeedEvent{
-				Kind: protocol.FeedEventKind_FEED_BARRIER, UnixMs: m.unixMillis, LogTime: m.logTime,
-				Barrier: &protocol.FeedBarrier{Cell: sourceCell, Sequence: sequence, ResumeRevision: m.cells.ResumeRevision},
+				Kind: protocol.FeedEventKind_FEED_BARRIER, UnixMs: m.unixMillis, LogTime: m.logTime, Barriers: barriers,
 			})
 		}
+	}
+}
+
+// restartFeeds discards all events, because a barrier may name a position that a restored or lost cell lacks.
+func (m *Machine) restartFeeds() {
+	for _, b := range m.listBucketsWithFeeds() {
+		previous := b.feed.Feed
+		m.removeFeed(b)
+		m.setFeedLimits(b, previous.RetentionSeconds, previous.MaxBytes)
+		b.feed.OriginId = previous.GetSharedID()
 	}
 }

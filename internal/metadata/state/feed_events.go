@@ -90,7 +90,9 @@ func (m *Machine) trimFeed(f *feed, maxCount int, maxBytes uint64) (removedCount
 		}
 		rows = append(rows, ChangedRow{bytes.Clone(key), bytes.Clone(value)})
 		f.Start.Sequence, f.Start.Digest = schema.ParseLastUint64(key), event.Digest
-		f.RemovedBytes += uint64(len(key) + len(value))
+		if f.RemovedBytes += uint64(len(key) + len(value)); event.Kind == protocol.FeedEventKind_FEED_BARRIER {
+			f.StartBarriers = event.Barriers
+		}
 	}
 	for _, row := range rows {
 		m.batch.deleteKnown(row.Key, row.Value)

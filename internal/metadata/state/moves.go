@@ -244,7 +244,7 @@ func (m *Machine) revertAccept() *protocol.Outcome {
 
 func (m *Machine) activateSlots() *protocol.Outcome {
 	unixMillis := m.state.Move.Offer.UnixMs
-	m.recordBarriers(m.state.Move.PeerCell, m.state.Move.Offer.FeedEnds)
+	m.recordBarriers(m.state.Move.Offer.FeedEnds)
 	m.setMovePhase(protocol.SlotPhase_SLOT_OWNED, m.state.Move.Epoch+1)
 	m.setSlots(m.movingSlots, func(r *protocol.SlotRange) { r.OfferedUnixMs = unixMillis })
 	m.endMove()

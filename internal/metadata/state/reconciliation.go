@@ -154,6 +154,9 @@ func (m *Machine) resumeSlots(resumption *protocol.ResumeSlots) *protocol.Outcom
 			"the cell list lacks cell %d, or settings revision %d does not exceed %d",
 			m.cells.Cell, resumption.SettingsRevision, m.cells.SettingsRevision)
 	}
+	if resumption.ResumeRevision != m.cells.ResumeRevision {
+		m.restartFeeds()
+	}
 	m.changeCells(func(cells *protocol.CellState) {
 		if !slices.Equal(cells.List.ListCellNumbers(), resumption.List.ListCellNumbers()) {
 			cells.ListIndex = m.entryIndex
