@@ -415,3 +415,30 @@ func TestOnlyContentOfCompletedUploadIsConverted(t *testing.T) {
 	require.Nil(t, f.GetStripeCounts())
 	require.Equal(t, make([]uint64, stripeVolumeCount), f.listReplicaCounts())
 }
+
+func TestConversionKeepsTheDigestOfAMoveAndLosesToItsSeal(t *testing.T) {
+	// startMove returns the source, in which a conversion of a moving key is in doubt.
+	startMove := func() (*moveFixture, *stripeFixture, *protocol.Commit) {
+		m := newMoveFixture(t)
+		for id := testVolumeCount + 1; id <= stripeVolumeCount; id++ {
+			m.source.mustSucceed(m.source.apply(newRegistration(id)))
+		}
+		f := &stripeFixture{fixture: m.source, put: m.source.putObject(m.movingKeys[0])}
+		m.beginMove()
+		return m, f, f.prepareObjectConversion()
+	}
+
+	m, f, commit := startMove()
+	m.sealSlots()
+	expectedDigest := f.GetMove().Offer.Digest
+	require.NotEqual(t, protocol.Code_OK, f.apply(wrapCommit(commit)).Code)
+	require.Nil(t, f.GetStripeCounts())
+	f.requireResolution(dead, commit.TransactionId, 3, 4, 5, 6, 7)
+
+	m, f, commit = startMove()
+	f.mustSucceed(f.apply(wrapCommit(commit)))
+	m.sealSlots()
+	require.EqualValues(t, 1, f.GetStripeCounts().CountChunks())
+	require.NotZero(t, expectedDigest)
+	require.Equal(t, expectedDigest, f.GetMove().Offer.Digest)
+}
