@@ -80,14 +80,14 @@ type writeQueue struct {
 
 // push queues each write, or finishes it with an error.
 func (q *writeQueue) push(writes ...*pendingWrite) {
-	interval := maxSyncInterval
+	mayWait := true
 	for _, write := range writes {
-		interval = min(interval, write.SyncInterval)
+		mayWait = mayWait && write.MayShareSync
 		if err := q.tryPush(write); err != nil {
 			write.finish(err)
 		}
 	}
-	if !q.deferWakeUp(interval) {
+	if !mayWait || !q.deferWakeUp() {
 		q.wakeSignal.Notify()
 	}
 }

@@ -24,8 +24,8 @@ type StageHints struct {
 	IsBackground bool
 	// IsReadSoon keeps a large payload in memory for some seconds, and a small one in the page cache.
 	IsReadSoon bool
-	// SyncInterval lets the record wait for others, until that long after the start of the previous batch.
-	SyncInterval time.Duration
+	// MayShareSync lets the record wait for others, until syncInterval after the start of the previous batch.
+	MayShareSync bool
 }
 
 // Stage verifies payload against checksum and appends it to the log. It does not block, and takes its own reference to

@@ -3,7 +3,7 @@ package chunkstore
 import "time"
 
 const (
-	maxSyncInterval = 8 * time.Millisecond
+	syncInterval = 8 * time.Millisecond
 	// From fullBatchRecordCount on, a record's share of the sync costs less than its transfer.
 	fullBatchRecordCount = 8
 )
@@ -16,14 +16,11 @@ type syncSchedule struct {
 	timer *time.Timer
 }
 
-// deferWakeUp reports whether the writer need not be woken for a queued write with this StageHints.SyncInterval.
-func (q *writeQueue) deferWakeUp(interval time.Duration) bool {
-	if interval == 0 {
-		return false
-	}
+// deferWakeUp reports whether the writer need not be woken for a queued write with StageHints.MayShareSync.
+func (q *writeQueue) deferWakeUp() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	delay := interval - time.Since(q.schedule.lastBatchTime)
+	delay := syncInterval - time.Since(q.schedule.lastBatchTime)
 	if delay <= 0 || q.isClosed || len(q.small.writes)+len(q.large.writes) >= fullBatchRecordCount ||
 		q.large.queuedBytes >= largeBudgetBytes {
 		return false

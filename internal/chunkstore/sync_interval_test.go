@@ -12,17 +12,16 @@ import (
 )
 
 func TestRecordsWaitForTheirSyncInterval(t *testing.T) {
-	const interval = 5 * time.Millisecond
 	for name, load := range map[string]struct {
-		idleTime, lastInterval, expectedWait time.Duration
-		recordCount, size                    int
+		idleTime, expectedWait time.Duration
+		recordCount, size      int
+		mayLastWait            bool
 	}{
-		"busy store":        {time.Millisecond, interval, interval - time.Millisecond, fullBatchRecordCount - 1, 100},
-		"idle store":        {interval, interval, 0, 1, 100},
-		"excessive hint":    {0, time.Hour, maxSyncInterval, 1, 100},
-		"record without it": {0, 0, 0, 2, 100},
-		"many records":      {0, interval, 0, fullBatchRecordCount, 100},
-		"many bytes":        {0, interval, 0, 2, largeBudgetBytes / 2},
+		"busy store":    {time.Millisecond, syncInterval - time.Millisecond, fullBatchRecordCount - 1, 100, true},
+		"idle store":    {syncInterval, 0, 1, 100, true},
+		"urgent record": {0, 0, 2, 100, false},
+		"many records":  {0, 0, fullBatchRecordCount, 100, true},
+		"many bytes":    {0, 0, 2, largeBudgetBytes / 2, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -31,10 +30,7 @@ func TestRecordsWaitForTheirSyncInterval(t *testing.T) {
 				time.Sleep(load.idleTime)
 				startTime, results := time.Now(), []<-chan error{}
 				for id := range protocol.TransactionID(load.recordCount) {
-					hints := StageHints{SyncInterval: interval}
-					if int(id) == load.recordCount-1 {
-						hints.SyncInterval = load.lastInterval
-					}
+					hints := StageHints{MayShareSync: load.mayLastWait || int(id) < load.recordCount-1}
 					results = append(results, store.startStageWithHints(id+1, newPayload(id+1, load.size), hints))
 				}
 				for _, result := range results {

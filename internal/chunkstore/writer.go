@@ -29,7 +29,7 @@ const (
 )
 
 // writer is the only goroutine that appends to the log. It syncs each batch before it writes the next, and takes
-// whatever has queued up in the meantime, so a batch grows with the load and no record waits for a timer.
+// whatever has queued up in the meantime, so a batch grows with the load. Only syncSchedule has a record wait.
 type writer struct {
 	store         *Store
 	segmentBytes  int64

@@ -3,7 +3,6 @@ package volume
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/base/chunkcipher"
@@ -12,9 +11,6 @@ import (
 	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/internal/volume/cluster"
 )
-
-// A sync costs a volume several times what a socket's write costs the leader, so it is worth a longer wait.
-const syncIntervalPerWriteWindow = 2
 
 func (v *volume) handleStage(
 	_ context.Context, request *protocol.StageRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.Vote],
@@ -26,9 +22,8 @@ func (v *volume) handleStage(
 	}
 	hints := chunkstore.StageHints{IsBackground: request.Owner.GetUploadId() != 0, IsReadSoon: request.IsReadSoon}
 	hints.FullnessLimit = protocol.PutFullnessLimit
-	if !hints.IsBackground {
-		hints.SyncInterval = syncIntervalPerWriteWindow * time.Duration(request.WriteWindowMicros) * time.Microsecond
-	}
+	// A shorter window means fewer writers, whose rate the wait would lower (journal/group-commit.md).
+	hints.MayShareSync = !hints.IsBackground && int64(request.WriteWindowMicros) >= protocol.MaxWriteWindow.Microseconds()
 	v.stageReplica(request, payload, hints, func(vote *protocol.Vote, err error) {
 		if err != nil {
 			v.metrics.refusedStages.WithLabelValues(protocol.GetCode(err).String()).Inc()

@@ -58,7 +58,7 @@ func (v videoStore) uploadParts(ctx context.Context, key string, content io.Read
 	}
 	buffers := make(chan *bytes.Buffer, concurrency)
 	for range concurrency {
-		buffers <- bytes.NewBuffer(make([]byte, 0, partBytes+bytes.MinRead))
+		buffers <- bytes.NewBuffer(make([]byte, 0, min(size, partBytes)+bytes.MinRead))
 	}
 	parts := make([]types.CompletedPart, (size+partBytes-1)/partBytes)
 	var group errgroup.Group
