@@ -41,7 +41,8 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [The apply goroutine limits commits](apply-throughput.md)
 - [Pacing writes to reduce the packets at the leader](write-pacing.md)
 - [Batching the leader's calls](batched-commits.md)
-- [Group commit at the leader](group-commit.md)
+- [Group commit at the leader and on the volumes](group-commit.md)
+- [How much of a put's tail is the disk's](put-latency-for-minutes.md)
 - [The rate of DeleteObjects](bulk-deletes.md)
 - [MD5 in the put path](md5.md)
 - [Prototypes for cheaper puts](put-prototypes.md)

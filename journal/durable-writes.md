@@ -22,3 +22,22 @@ Such a request syncs only its own range. A batch therefore keeps the separate sy
 [The earlier objection](asynchronous-syncs.md) was that `ENOSPC` does not say whether the write or the sync failed. Repeating the write is
 unsafe: after a failed write of the extent tree, the second sync would find nothing dirty. Any error therefore stops the volume, as a failed sync does,
 and a volume with under 1 GiB free keeps the two requests. The range is allocated beforehand in either case.
+
+## Gain
+
+[By itself](group-commit.md#measurements), in three alternated runs on an idle machine:
+
+| µs per put | | two requests | one request |
+|---|---|---|---|
+| 300 photos/s on 6 volumes | volumes | 2,873; 2,801; 2,806 | 2,659; 2,545; 2,571 |
+| | kernel workers | 880; 791; 767 | 549; 493; 554 |
+| | machine | 10,152; 9,193; 8,899 | 8,736; 8,481; 8,529 |
+| 7,000 puts/s of 4 KB on 30 volumes | volumes | 871; 883; 865 | 878; 868; 886 |
+| | kernel workers | 390; 391; 391 | 253; 242; 257 |
+| | machine | 2,085; 2,181; 2,098 | 1,987; 1,962; 1,985 |
+
+Most of the gain is in the kernel's workers, whose time is from `schedstat`. In single runs of the prototype at 2,500 small puts per second, they took 706 µs, 636 with
+only the marks direct, and 272 with every batch direct. The file system was ext4 without a journal; one with a journal was not measured.
+
+The mark keeps its own request. [Sharing a batch of replicas](second-sync.md) would need the mark in the segment's format, and the leader's group commit has cut the marks
+to 0.58 per put.

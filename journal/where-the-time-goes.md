@@ -142,3 +142,61 @@ pages has its own gain. It alternated three times with 33daf671 on an idle machi
   just before, so it had probably used up the disk's burst allowance. The rates of both rows for photos say little about the builds.
 - No goal is met yet, and the costs are 1.9 to 3.5 times their floors. What stands in the way is the second sync, the cipher and the socket copies for photos, and
   the gateway's own Go code for small gets.
+
+## The puts of photos were not slower
+
+The cause of the 390 puts per second above was the disk's burst allowance. Run alone, 33daf671 gave 648, 383 and 382 puts per second, and the new code 369, 365 and 375. On a
+tmpfs, they gave 968, 1,273 and 2,174 against 995, 1,823 and 2,402.
+
+## A put after group commit
+
+`perf record` sampled all 32 cores of an idle machine for 2.3 s, once per column, after [group commit](group-commit.md) and [durable writes](durable-writes.md). The cells are µs per put for
+all servers, in which samples sum to within 7% of the processes' CPU time. Photos had small caches, as full ones touch no new memory. The default caches added 190 µs while they filled.
+
+| | 4 KB, 6 volumes, saturated | photos, 6 volumes, saturated | photos, 30 volumes, 1,300/s |
+|---|---|---|---|
+| MD5 | 7 | 674 | 645 |
+| GMAC, 3 times on each side | | 542 | 505 |
+| encryption and TLS | 14 | 192 | 190 |
+| CRC32C | 2 | 130 | 135 |
+| the kernel's copies | 7 | 231 | 204 |
+| other time in socket calls | 75 | 623 | 848 |
+| file system calls | 23 | 135 | 353 |
+| the scheduler and its monitor thread | 107 | 499 | 1,276 |
+| allocation, collection and page faults | 55 | 147 | 258 |
+| other Go code | 272 | 786 | 1,175 |
+| **gateway; volumes; coordinators** | 287; 146; 133 | 2,239; 1,193; 525 | 2,445; 2,392; 753 |
+| their floors | 65; 85; 120 | 1,070; 570; 120 | the same |
+| kernel workers, in addition | 40 | 78 | 278 |
+
+The passes over a photo's bytes take 1,770 µs, which alone equals the floor, because the floor was computed with a faster run of each primitive. The rest is paid per call and per batch, and grows
+with the number of volumes. The profile of the Go code is flat.
+
+| candidate | result |
+|---|---|
+| One MAC for all three volumes | It would save 180 µs, but [each volume could then forge the others' payload](ciphertext-outside-tls.md). Not built. |
+| `klauspost/crc32` 1.3.0 | 19.5 and 20.8 GB/s against the standard library's 18.8 and 19.4. It disables its AVX-512 code for CRC32C. |
+| Encrypting ciphertext again in TLS | Only payloads of up to 32 KiB are, for under 14 µs at 4 KB. |
+| Copies into aligned buffers | A large payload has none, except for its last page. |
+
+## Uploads through each interface
+
+One caller and **one run** of 0.4 s per cell, on that machine and a tmpfs. The cells are ms per upload, and include the client's own work.
+
+    go test ./test/s3 -run '^$' -bench Upload -benchtime 0.4s
+
+| | 3 KB | 700 KB | 5 MB | 150 MB |
+|---|---|---|---|---|
+| S3, unsigned payload | 3.0 | 7.6 | 25 | 285 |
+| signed payload | 2.9 | 8.0 | 26 | 398 |
+| signed aws-chunked | 3.1 | 7.4 | 28 | 309 |
+| HTTPS with a checksum trailer | 3.1 | 7.2 | 27 | 285 |
+| multipart, 10 parts of 8 MiB at a time | (33) | (38) | (61) | 239 |
+| Go client | 2.5 | 6.0 | 23 | 702 |
+| `zalstore put` | 46 | 45 | 72 | 754 |
+
+- HTTPS and aws-chunked add at most 12%. A single stream is close to MD5's 250 ms for 150 MB, and a signed payload is hashed by the client before it is sent.
+- The cells in parentheses include 80 MiB of buffers that the benchmark allocated for every upload, which it no longer does.
+- The command line pays about 40 ms for its start and its TLS handshakes with 6 nodes.
+- **The last two figures for 150 MB are unexplained.** The volumes took twice the CPU time for the same bytes, and those cells ran last, so the tmpfs may have reached memory that the virtual machine had never touched.
+  On a disk and 5 busy cores, the Go client took 500 ms and S3 493. On a tmpfs there, they took 505 and 518 against 438 and 387, and the Go client mostly waited for its 4 chunks in flight. Nothing was changed.

@@ -53,6 +53,8 @@
 //   - It has just been elected: it polls at once and commits whatever has 3 votes; the rest gets 1 s for keepalives to
 //     resume.
 //
+// A client's decision or delete waits up to 20 ms to share a log entry with the puts that are staging.
+//
 // A poll is one call per volume for all transactions, and waits 500 ms at most. All timers and queues are discarded
 // with the term, and a command is accepted only in the term that created it.
 //
