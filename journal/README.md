@@ -12,6 +12,8 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Why cells](why-cells.md)
 - [Handing a slot over](slot-hand-over.md)
 - [Copying the rows of a move](slot-move.md)
+- [Routing to cells](cell-routing.md)
+- [One change feed over several cells](feed-across-cells.md)
 - [Settings between cells](cell-settings.md)
 - [Reconciling and adding cells](cell-reconciliation.md)
 - [Interfaces for other chunk layouts and for cells](layout-and-cell-interfaces.md)

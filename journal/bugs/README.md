@@ -54,6 +54,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 ## Gets and routing
 
 [client-loses-cluster](client-loses-cluster.md), [download-ends-within-grace](download-ends-within-grace.md),
+[emptied-cell-answers-for-all](emptied-cell-answers-for-all.md),
 [get-fails-on-slow-link](get-fails-on-slow-link.md), [other-gets-prolong-unreadable-get](other-gets-prolong-unreadable-get.md),
 [paused-caller-blames-the-leader](paused-caller-blames-the-leader.md), [paused-get-reports-unreadable](paused-get-reports-unreadable.md),
 [relay-without-leader-is-kept](relay-without-leader-is-kept.md), [slow-link-changes-route](slow-link-changes-route.md),
@@ -98,7 +99,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [mirror-pending-keys-after-rollback](mirror-pending-keys-after-rollback.md), [mirror-retries-starve-listing](mirror-retries-starve-listing.md),
 [mirror-rewrites-state-file](mirror-rewrites-state-file.md), [mirror-stalls-on-slow-link](mirror-stalls-on-slow-link.md),
 [resync-destroys-unmirrored-writes](resync-destroys-unmirrored-writes.md), [stopped-resync-is-forgotten](stopped-resync-is-forgotten.md),
-[watch-omits-events](watch-omits-events.md),
+[watch-omits-events](watch-omits-events.md), [oldest-events-out-of-order](oldest-events-out-of-order.md),
 [watch-omits-line-in-progress](watch-omits-line-in-progress.md), [watch-repeats-event-of-another-feed](watch-repeats-event-of-another-feed.md),
 [watch-saves-oldest](watch-saves-oldest.md)
 
