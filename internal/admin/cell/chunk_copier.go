@@ -56,16 +56,29 @@ func computeTransferTimeout(size uint32) time.Duration {
 	return baseTransferTimeout + time.Duration(size)*time.Second/minTransferBytesPerSecond
 }
 
-// copyChunk imports moved into the row of owner. versionRow is nil for the chunk of an upload.
-func (c *chunkCopier) copyChunk(
-	ctx context.Context, owner *protocol.Owner, moved *protocol.MovedChunk, versionRow []byte,
-) error {
-	chunk := moved.Chunk
-	if err := c.limiter.WaitN(ctx, int(chunk.Size)); err != nil {
+// reserveBytes waits for the rate limit and the window. After a success, the caller releases size in the window.
+func (c *chunkCopier) reserveBytes(ctx context.Context, size uint32) error {
+	err := c.limiter.WaitN(ctx, int(size))
+	if err == nil {
+		c.window.acquire(size)
+	}
+	return err
+}
+
+func (c *chunkCopier) copyUploadChunk(ctx context.Context, owner *protocol.Owner, moved *protocol.MovedChunk) error {
+	if err := c.reserveBytes(ctx, moved.Chunk.Size); err != nil {
 		return err
 	}
-	c.window.acquire(chunk.Size)
-	defer c.window.release(chunk.Size)
+	defer c.window.release(moved.Chunk.Size)
+	return c.copyReservedChunk(ctx, owner, moved, nil, func() error { return nil })
+}
+
+// copyReservedChunk imports moved into the row of owner. versionRow is nil for the chunk of an upload. waitForTurn
+// precedes the commit, which its error prevents.
+func (c *chunkCopier) copyReservedChunk(
+	ctx context.Context, owner *protocol.Owner, moved *protocol.MovedChunk, versionRow []byte, waitForTurn func() error,
+) error {
+	chunk := moved.Chunk
 	startTime := time.Now()
 	payload, table, err := c.readChunk(ctx, chunk)
 	if err != nil {
@@ -83,7 +96,7 @@ func (c *chunkCopier) copyChunk(
 		},
 	}}
 	for {
-		failedIDs, err := c.runTransaction(ctx, begin, payload, table.GetSeal(int(chunk.Size)), readDuration)
+		failedIDs, err := c.runTransaction(ctx, begin, payload, table.GetSeal(int(chunk.Size)), readDuration, waitForTurn)
 		if err == nil {
 			c.copiedBytes.Add(uint64(chunk.Size))
 		}
@@ -173,6 +186,7 @@ func (c *chunkCopier) readReplica(
 // runTransaction returns the volumes that have not voted, if another transaction may succeed without them.
 func (c *chunkCopier) runTransaction(
 	ctx context.Context, begin *protocol.BeginRequest, payload *buffer.Buffer, seal []byte, readDuration time.Duration,
+	waitForTurn func() error,
 ) (failedIDs []protocol.VolumeID, _ error) {
 	router, write := c.destination.Router, begin.Write
 	placement, err := router.CallBegin(ctx, protocol.MethodBeginAtVersion1, begin)
@@ -204,6 +218,9 @@ func (c *chunkCopier) runTransaction(
 		if id := placement.Volumes[index].VolumeId; stageErr != nil {
 			failedIDs, err = append(failedIDs, id), fmt.Errorf("stage on volume %d of the destination: %w", id, stageErr)
 		}
+	}
+	if err == nil {
+		err = waitForTurn()
 	}
 	if err != nil {
 		routing.NotifyLeader(router, protocol.MethodAbort, &protocol.Abort{TransactionId: placement.TransactionId})

@@ -59,17 +59,20 @@ func (c *copier) importRows(ctx context.Context, command *protocol.ImportCommand
 	return err
 }
 
+func readItemRows(
+	ctx context.Context, cell *operator.Client, items []*protocol.MoveItem,
+) ([]*protocol.ItemRows, error) {
+	return protocol.ReadAllItemRows(items, func(request *protocol.ReadItemsRequest) (*protocol.ItemRowsPage, error) {
+		return routing.CallAny(ctx, cell.Router, protocol.MethodReadItems, request)
+	})
+}
+
 func (c *copier) readRowPairs(ctx context.Context, items []*protocol.MoveItem) ([]rowPair, error) {
 	var rows [2][]*protocol.ItemRows
 	var reads errgroup.Group
 	for index, cell := range []*operator.Client{c.source, c.destination} {
 		reads.Go(func() (err error) {
-			rows[index], err = protocol.ReadAllItemRows(
-				items,
-				func(request *protocol.ReadItemsRequest) (*protocol.ItemRowsPage, error) {
-					return routing.CallAny(ctx, cell.Router, protocol.MethodReadItems, request)
-				},
-			)
+			rows[index], err = readItemRows(ctx, cell, items)
 			return err
 		})
 	}

@@ -14,8 +14,8 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// maxConcurrentChunks bounds the chunks of one upload that are copied at once.
-const maxConcurrentChunks = 8
+// These bound the chunks of one upload, and the versions of one key, that are copied at once.
+const maxConcurrentChunks, maxConcurrentVersions = 8, 8
 
 // rowPair holds the rows of one item in both cells.
 type rowPair struct {
@@ -52,22 +52,26 @@ func (c *copier) copyKey(ctx context.Context, rows rowPair, uploadIDs []uint64) 
 	if err := c.copyUploads(ctx, rows.item, uploadIDs); err != nil {
 		return err
 	}
-	for _, version := range expected[len(kept):] {
-		if err := c.addVersion(ctx, rows.item, version); err != nil {
-			return err
-		}
+	if err := c.addVersions(ctx, rows.item, expected[len(kept):]); err != nil {
+		return err
 	}
 	// Apply estimates the date at which a version became noncurrent whenever its successor changes.
-	isRelinked := len(kept) < max(len(expected), len(rows.destination.Versions))
-	for index, version := range expected {
-		hasNewSuccessor := isRelinked && index >= len(kept)-1 && index < len(expected)-1
-		if hasNewSuccessor || index < len(kept) && !bytes.Equal(kept[index].Row, version.Row) {
-			if err := c.putVersion(ctx, rows.item, version); err != nil {
-				return err
-			}
+	if len(expected) > 1 && len(kept) < max(len(expected), len(rows.destination.Versions)) {
+		current, err := readItemRows(ctx, c.destination, []*protocol.MoveItem{rows.item})
+		if err != nil {
+			return err
+		}
+		kept = current[0].Versions
+	}
+	var updates errgroup.Group
+	updates.SetLimit(maxConcurrentVersions)
+	for _, version := range kept {
+		if index, isExpected := indexes[newVersionKey(version)]; isExpected &&
+			!bytes.Equal(version.Row, expected[index].Row) {
+			updates.Go(func() error { return c.putVersion(ctx, rows.item, expected[index]) })
 		}
 	}
-	return nil
+	return updates.Wait()
 }
 
 // versionKey is a comparable protocol.VersionIdentity.
@@ -86,12 +90,48 @@ func (c *copier) putVersion(ctx context.Context, item *protocol.MoveItem, versio
 	})
 }
 
-func (c *copier) addVersion(ctx context.Context, item *protocol.MoveItem, version *protocol.MovedVersion) error {
-	if version.Chunk == nil {
-		return c.putVersion(ctx, item, version)
+// addVersions stages the chunks of versions concurrently, and commits them in order.
+func (c *copier) addVersions(ctx context.Context, item *protocol.MoveItem, versions []*protocol.MovedVersion) error {
+	imports, ctx := errgroup.WithContext(ctx)
+	imports.SetLimit(maxConcurrentVersions)
+	waitForPredecessor := func() error { return nil }
+	for _, version := range versions {
+		// Reserving in order keeps later versions from filling the window while they wait for an earlier one.
+		if err := c.chunks.reserveBytes(ctx, version.Chunk.GetChunk().GetSize()); err != nil {
+			return cmp.Or(imports.Wait(), err)
+		}
+		isAdded, waitForTurn := make(chan struct{}), waitForPredecessor
+		imports.Go(func() error {
+			defer c.chunks.window.release(version.Chunk.GetChunk().GetSize())
+			err := c.addVersion(ctx, item, version, waitForTurn)
+			if err == nil {
+				close(isAdded)
+			}
+			return err
+		})
+		waitForPredecessor = func() error {
+			select {
+			case <-isAdded:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
 	}
-	owner := &protocol.Owner{Bucket: item.Bucket, Key: item.Key, VersionId: version.Identity.VersionId}
-	return c.chunks.copyChunk(ctx, owner, version.Chunk, version.Row)
+	return imports.Wait()
+}
+
+func (c *copier) addVersion(
+	ctx context.Context, item *protocol.MoveItem, version *protocol.MovedVersion, waitForTurn func() error,
+) error {
+	if version.Chunk != nil {
+		owner := &protocol.Owner{Bucket: item.Bucket, Key: item.Key, VersionId: version.Identity.VersionId}
+		return c.chunks.copyReservedChunk(ctx, owner, version.Chunk, version.Row, waitForTurn)
+	}
+	if err := waitForTurn(); err != nil {
+		return err
+	}
+	return c.putVersion(ctx, item, version)
 }
 
 // copyUploads ignores the ID 0.
@@ -202,7 +242,7 @@ func (c *copier) copyParts(ctx context.Context, rows rowPair, copiesChunks bool)
 			owner := chunk.Chunk.Owner
 			owner.Bucket, owner.Key = rows.item.Bucket, rows.item.Key
 			copies.Go(func() error {
-				err := c.chunks.copyChunk(ctx, owner, chunk, nil)
+				err := c.chunks.copyUploadChunk(ctx, owner, chunk)
 				hasFailed.CompareAndSwap(false, err != nil)
 				return err
 			})
