@@ -33,6 +33,9 @@ the version's.
 
 **One command for each row.** Batches would need a rule for a refusal in their middle, and the log already batches concurrent commands.
 
+**A key's versions are staged concurrently, and committed in order.** At first each took a whole transaction and an update of its predecessor in sequence. One key with 78 puts/s then kept a
+move from finishing for 40 s, until the writes stopped. On a busy machine with 3 cores, the whole command now took 7 s at 84 puts/s and 22 s at 126, in one run each.
+
 **The command has its own writer of chunks.** The client's encrypts, and belongs to the public package. They share the keepalives.
 
 ## Measurements
@@ -60,4 +63,5 @@ A first move of one slot took 1.0 to 3.2 s. Its election held the destination's 
 
 - The source's leader adds up the existing rows from one snapshot, so a new leader starts again. That scan reads every version of the cell.
 - A key with very many versions that changes all the time can keep the last round above 0.2 s. The command then tries anyway after 30 s, and fails after 12 attempts.
+- The commits of one key are sequential, so a key that gains versions faster than that keeps a move from finishing.
 - A put of several chunks that is in progress is not copied.
