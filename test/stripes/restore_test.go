@@ -1,6 +1,7 @@
 package stripes
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/zalvora/zalstore/internal/admin/fsck"
 	"github.com/zalvora/zalstore/internal/admin/retained"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
@@ -105,11 +107,15 @@ func TestOlderBackupNeedsRecoveryFromFragments(t *testing.T) {
 // moveFragments gives the first count fragments of key new names, each from a transaction of its own.
 func (f *fixture) moveFragments(key string, count int) {
 	for index := range count {
-		node := f.listFragmentNodes(key)[index]
-		f.drainVolume(node)
-		require.NoError(f.T, f.Admin.SetDraining(f.T.Context(), f.GetVolumeReport(node).ID, false))
-		time.Sleep(deletionGrace + 5*time.Second)
+		f.emptyVolume(f.listFragmentNodes(key)[index])
 	}
+}
+
+// emptyVolume drains node, and makes it writable again.
+func (f *fixture) emptyVolume(node *clustertest.Node) {
+	f.drainVolume(node)
+	require.NoError(f.T, f.Admin.SetDraining(f.T.Context(), f.GetVolumeReport(node).ID, false))
+	time.Sleep(deletionGrace + 5*time.Second)
 }
 
 func TestRecoveryJoinsFragmentsOfSeveralTransactions(t *testing.T) {
@@ -191,4 +197,47 @@ func TestNoncurrentVersionIsRecoveredFromFragments(t *testing.T) {
 			f.RequireObject(summary.Bucket, entry.RecoveredKey, expected[entry.NoncurrentVersionID])
 		}
 	})
+}
+
+func TestRecoveryOfUploadJoinsNamedAndMovedFragments(t *testing.T) {
+	runWithVolumes(t, 12, 12, func(t *testing.T, f *fixture) {
+		const key = "multipart"
+		f.contents[key] = harness.GenerateContent(1, photoBytes)
+		upload := f.CreateUpload(key)
+		_, err := f.Store.CompleteUpload(t.Context(), upload, []client.Part{f.PutPart(upload, 1, f.contents[key])}, nil)
+		require.NoError(t, err)
+		f.convert(1)
+		path := f.freeReplicas()
+		// The fullest volumes also hold the completion record. Neither the 4 moved fragments nor the 7 others suffice.
+		nodes := f.listFragmentNodes(key)
+		slices.SortFunc(nodes, func(left, right *clustertest.Node) int {
+			return cmp.Compare(f.GetVolumeReport(right).ReplicaCount, f.GetVolumeReport(left).ReplicaCount)
+		})
+		for _, node := range nodes[:4] {
+			f.emptyVolume(node)
+		}
+		f.RestoreCluster(path)
+		f.recoverAndReinstate(key)
+		f.releaseRetained()
+		f.requireIntact()
+	})
+}
+
+func TestBackupKeepsFormerReplicasOfAStripeWithMissingFragments(t *testing.T) {
+	runWithVolumes(t, 6, 6, func(t *testing.T, f *fixture) {
+		f.putPhotos(1)
+		f.convert(1)
+		nodes := f.listFragmentNodes("photo-0")[:1]
+		harness.KillNodes(nodes)
+		time.Sleep(5 * time.Second)
+		f.CreateBackup()
+		time.Sleep(time.Minute)
+		status := f.getStatus().Stripes
+		require.EqualValues(t, 1, status.Counts.FormerChunkCount)
+		require.True(t, status.AwaitsBackup)
+
+		f.StartVolumes(nodes)
+		time.Sleep(5 * time.Second)
+		f.freeReplicas()
+	}, disableRepair)
 }

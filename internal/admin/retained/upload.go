@@ -30,6 +30,8 @@ type upload struct {
 	lastTransactionID protocol.TransactionID
 	// version is this upload in the restored metadata, or nil.
 	version *protocol.Object
+	// stripes holds the striped chunks of version by their write ID, once listVersionStripes has run.
+	stripes map[protocol.TransactionID]*protocol.Chunk
 }
 
 // proof lists the content of an object.
@@ -187,6 +189,8 @@ func (r *recovery) listPartChunks(
 	// The parts of a completed upload would also prove the record of a completion that failed.
 	if u.version == nil {
 		named, err = r.reader.ListChunks(ctx, &protocol.Owner{Bucket: u.bucket, Key: u.key, UploadId: u.id, PartId: partID})
+	} else if u.stripes == nil {
+		u.stripes, err = r.listVersionStripes(ctx, u)
 	}
 	namedByIndex := map[uint32]*protocol.Chunk{}
 	for _, chunk := range named {
@@ -197,6 +201,10 @@ func (r *recovery) listPartChunks(
 		switch {
 		case len(writes) > 0:
 			size += int64(writes[0].GetChunkSize())
+			// Unlike a replica, a fragment that was copied after the backup needs those that the version names.
+			for _, write := range writes {
+				chunk = cmp.Or(chunk, u.stripes[write.Fragment.GetWriteTransactionId()])
+			}
 		case chunk != nil:
 			size += int64(chunk.Size)
 		default:
@@ -204,6 +212,23 @@ func (r *recovery) listPartChunks(
 		}
 		chunks = append(chunks, newSources(writes...).AddChunk(chunk))
 	}
+}
+
+func (r *recovery) listVersionStripes(
+	ctx context.Context, u *upload,
+) (map[protocol.TransactionID]*protocol.Chunk, error) {
+	chunks, err := r.reader.ListChunks(ctx,
+		&protocol.Owner{Bucket: u.bucket, Key: u.key, VersionId: u.version.GetVersionId()})
+	if err != nil {
+		return nil, err
+	}
+	stripes := map[protocol.TransactionID]*protocol.Chunk{}
+	for _, chunk := range chunks {
+		if chunk.Stripe != nil {
+			stripes[chunk.Stripe.WriteTransactionId] = chunk
+		}
+	}
+	return stripes, nil
 }
 
 // proveByETag joins the last attempt of each part, and compares the result with the ETags that the operator expects.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -51,7 +52,10 @@ func (m *Manager) dropUpTo(ctx context.Context, scanner *metadata.Scanner, backu
 	}
 	err := scanner.RunCycle(ctx, metadata.ScanJob{
 		MaxConversionIndex: backupIndex,
-		Visit: func(owner *protocol.Owner, _ *protocol.Chunk) error {
+		Visit: func(owner *protocol.Owner, chunk *protocol.Chunk) error {
+			if m.needsFormerReplicas(chunk) {
+				return nil
+			}
 			if owners = append(owners, owner); len(owners) < state.MaxDroppedOwnerCount {
 				return nil
 			}
@@ -62,4 +66,18 @@ func (m *Manager) dropUpTo(ctx context.Context, scanner *metadata.Scanner, backu
 		return err
 	}
 	return logDrop()
+}
+
+// needsFormerReplicas reports whether the stripe of chunk has a lower margin than 3 replicas, because fragments are
+// unavailable or damaged. Its former replicas may then be the last copies, and wait for a later backup.
+func (m *Manager) needsFormerReplicas(chunk *protocol.Chunk) bool {
+	store, intactCount := m.config.Store, 0
+	for _, source := range repair.ListSources(m.config.GetVolumes(), chunk) {
+		if store.GetDamagedCount(source.Replica.VolumeId) == 0 {
+			intactCount++
+		} else if isDamaged, err := store.IsDamaged(source.Replica); err == nil && !isDamaged {
+			intactCount++
+		}
+	}
+	return chunk.GetLayout().ComputeMargin(intactCount) < protocol.Replicated3.ComputeMarginWithout(0)
 }
