@@ -48,4 +48,18 @@ These remain:
 - Reads, repair and `fsck` ignore former replicas. A stripe that has lost more than m fragments is reported as lost even while they exist.
 - Expiry is paced by versions, and not by the names that each releases. A striped version releases up to 5 times as many.
 - With stripes, the count of under-replicated chunks is an upper bound.
-- The rate of reconstruction has not been measured, and no conversion has run on several machines.
+- No conversion has run on several machines.
+
+## First measurements
+
+    go test ./test/benchmarks -run '^$' -bench Stripes -benchtime 1x -striped-photos 600 -rate 400 -stripe-repair-rate 2GB/s
+
+These are single runs with all 16 nodes on **3 cores of a busy machine,** so they show orders of magnitude. The CPU time includes that of idle nodes.
+
+| 400 gets per second of 400 KB | Replicas | 8+3 | 8+3 with 3 volumes killed |
+|---|---|---|---|
+| Median and p99, ms | 2.6; 6.9 | 3.0; 8.0 | 2.9; 7.4 |
+| CPU time of all nodes per get, ms | 1.9 | 3.2 | 3.0 |
+
+Without an effective limit on the rate, 159 chunks were converted and 1,422 fragments reconstructed per second. That conversion saturated the cores, and the p99 of gets rose to 1.3 s.
+The allocated space fell from 3.03 to 1.44 times the size. With 3 failure domains and 5+4, it fell to 1.86.
