@@ -18,6 +18,8 @@ func TestZeroLayoutHasThreeReplicas(t *testing.T) {
 }
 
 func TestLayoutsInUseFitPerShard(t *testing.T) {
+	require.Equal(t, PutShardCount, PutLayout.CountShards())
+	require.LessOrEqual(t, PutShardCount, MaxShardCount)
 	require.LessOrEqual(t, NewStripeLayout(MaxDataFragmentCount, MaxParityFragmentCount).CountShards(), MaxShardCount)
 }
 

@@ -106,3 +106,22 @@ func TestGetWithoutTheLeaderDeniesNoOverdueEntry(t *testing.T) {
 		require.Error(t, <-done)
 	})
 }
+
+// Only the witnesses show whether a follower has lost an entry in a revert of its memory (R8).
+func TestGetWithoutTheLeaderIsRefusedWithoutAWitnessQuorum(t *testing.T) {
+	harness.RunWithCluster(t, harness.NewWitnessedRackConfig(), func(t *testing.T, f *harness.Fixture) {
+		time.Sleep(10 * time.Second)
+		key := f.PutKeys("photo/", 1, 1000)[0]
+		leader, _ := f.SplitCoordinators()
+		harness.KillNodes(f.ListWitnessMajority())
+		for range 2 { // The first get shows the client that it may run rounds.
+			_, err := f.Store.Head(t.Context(), harness.Bucket, key)
+			require.NoError(t, err)
+		}
+
+		f.Cluster.Fabric.Isolate(leader.Name)
+		isolateCoordinators(f)
+		_, err := f.Store.Head(t.Context(), harness.Bucket, key)
+		require.ErrorIs(t, err, client.ErrUnavailable)
+	})
+}
