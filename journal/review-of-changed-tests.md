@@ -1,4 +1,4 @@
-# Review of the tests that changed after dc80f07 and 33daf671
+# Review of the tests that changed after dc80f07, 33daf671 and ac98e300
 
 A test that is itself wrong must be replaced with one as strict, and someone other than its author must check that. This review covers
 every removed line in the tests, scripts and checks of dc80f07, and the later tests that were renamed or removed. "Mutation" means that
@@ -135,3 +135,45 @@ The other deleted tests had no subject left: the shared secret in a handshake, t
 coordinators, and this release's client at version 0 or 1. The late repetition of a put and the copy onto itself have tests at the
 current version. Plaintext objects, old rows and open uploads are read after the raise in `test/compatibility`, and with the real
 releases in `test/upgrade`.
+
+## Tests that changed after ac98e300
+
+The verdicts come from reading every changed line of the existing tests and their harnesses. No script in `internal/metadata/testdata`,
+no model and no existing search changed. With one cell, the simulation draws the same random numbers for its scenarios and workload as
+before, and `test/faults` kept its limits and seeds.
+
+| test | change | why | verdict |
+|---|---|---|---|
+| `TestGetWithoutTheLeaderDeniesNoOverdueEntry` | Restarts its dead witnesses, and its first get without the leader comes 0.5 s later. The last get has the same time. | A round without the leader now reads the witnesses. | As strict for overdue entries: it fails if the timeout counts from the leader's last reply. **Had lost its setup**, whose outcome is now a refusal. `TestGetWithoutTheLeaderIsRefusedWithoutAWitnessQuorum` requires that. It fails if the round skips the witnesses, but not if the round only ignores their failed read. |
+| `TestLayoutsInUseFitPerShard` | Checks the widest stripe. | `StoredLayout` is gone. | **Had lost** the layout of puts, which sizes arrays. Restored. |
+| `TestMirrorStopsAtRestoreOfTheSource` | Also accepts the second version at the destination. | The pause can interrupt an attempt that has read it. It failed once under load. | As strict for its subject. The restored source lacks that version, so only a read from before the restore delivers it, and a deleted key still fails. |
+| `TestGetWithoutTheLeaderFindsNoDeletedKeyAfterOneFollowerWasReverted`, `TestLookupsAreNotHedgedWhileAllCoordinatorsHaveABacklog` | Expect no failure. | Their bugs were fixed or narrowed. | Stricter. A failover near the capacity is still slow, and only benchmarks show that now. |
+| `TestNearlyFullStoreAcceptsOverwrites` | States the counts that it computed, and has a third case. | | Stricter. The first two cases have the same counts and rates. |
+| `TestUnitsRestartAfterEveryExit`, `TestEveryOperationHasAScope`, `TestRecoveryDelayDoublesWithEachFlapAndIsForgotten` | Expect a new unit, scope and field. | | As strict. |
+| `TestDeferredRequestWaitsForAFlushOrAnotherWrite` | No longer calls `SharesConnectionWith`. | That method is gone. | As strict. One flush must still send both requests. |
+| `history.checkFeed` | Sequences and times are ordered per cell. | Each cell has its own events. | The same with one cell. |
+| `TestScripts` | Also applies each log of version 3 in one batch. | | Stricter. |
+| `TestS3` | Runs beside `TestS3WithCells`, which skips 4 of its tests. | | As strict. It skips none itself. |
+| `BenchmarkFailover` | Shares its code with the outage of a zone. | | The same load, limits and checks. |
+
+### Promises
+
+One promise became weaker. Gets without a leader now also need most witnesses, which is the price of the fix for a reverted follower.
+`docs/guarantees.md` said so, and `test/README.md` now does. The other changes add promises, or limit only stripes and several cells.
+
+### Cluster version 2
+
+The changes to `Apply`, the row codecs, the protocol's messages, the volumes' files, backups, the mirror's state and feed cursors were read
+for any effect at version 2. None changes a row, a stored format, or the meaning of a message to 33daf671. A comparison of the `.proto`
+files and method tables found no field number, enumeration value or method ID that changed after ac98e300.
+
+| change | why version 2 is unaffected |
+|---|---|
+| Slots, cells, tombstones and stripes in the existing rules | Each depends on a row that only a command of version 3 writes. An upload ID in cell 0 is the same, and releasing 3 replicas still costs 1 row of a task's budget. |
+| `RecordBackup.mark`, and the keys in `Commit` and `RefuseRequest` | Their senders set them only at version 3, or with a cell list or slot table. |
+| `FindOwnerVersion` skips a version that no longer names the transaction | `Apply` and `Resolve` then require the replica's name in the row, which neither that version nor the null version has. |
+| `decideCopy` reads the chunk before it checks the votes | The refusals keep their order and text. |
+| Cursors and checkpoints | A cluster that has never had a second cell keeps the `c1-` format. |
+| `cluster.json` and the settings of `dev` have new fields | 33daf671 ignores unknown fields, and the ports of one cell are the same. |
+| `Report.commit_bound`, `WitnessWriteResult.position` | A coordinator of 33daf671 sends neither, which disables only the new check of a candidate's log. |
+| `ReadWitnesses` | 33daf671 does not serve it, so a newer client's gets wait for an election until one coordinator is upgraded. The documented order upgrades the coordinators first, and rolls them back last. |
