@@ -64,7 +64,7 @@ and after the return every chunk spanned 3 zones again, within the p99 limits. D
 are paced, and an operator who expects the zone back can announce a maintenance.
 
 After a return, the separation of the chunks that span 2 zones began at once, at 16,000 copies per second. On a leader with one core, the p99 of the following 10 s was 68 ms for gets and 184 ms for puts.
-It now waits for the 3 s above, and starts at 250 copies per second, which the pacers raise by a factor of 1.6 per second.
+It now waits for the 3 s above, and starts at 250 copies per second, which the pacers raise by a factor of 1.6 per second. Three later runs of that case had 23 to 26 ms and 52 to 80 ms.
 
 ## Delay without netem
 

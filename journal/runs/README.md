@@ -10,7 +10,7 @@ and the misses. They describe the code at the time of each run.
 | [separate-machines-encrypted](separate-machines-encrypted.md) | the same with encryption and three runs each |
 | [scale](scale.md) | the cost of a coordinator, 3 billion keys, repair, aged disks and flapping volumes |
 | [failures](failures.md) | recovery times after each kind of fault |
-| [failover](failover.md) | the slowest requests when the leader stops at 80% of the capacity |
+| [failover](failover.md) | the slowest requests when the leader or a volume stops at 80% of the capacity, or a zone at 60% |
 | [sick-nodes](sick-nodes.md) | slow disks and faulty links |
 | [overload](overload.md) | excess load, floods and slow clients |
 | [videos-and-mirror](videos-and-mirror.md) | large transfers, listings and the mirror's lag |
