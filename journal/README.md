@@ -232,4 +232,5 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Review of the request path and of changed tests](review-of-requests-and-tests.md)
 - [Review of repeated writes, saturated links and mirrors](review-of-repeated-writes-and-mirrors.md)
 - [Review of cells](review-of-cells.md)
+- [Review of stripes](review-of-stripes.md)
 - [Review of the tests that changed after dc80f07 and 33daf671](review-of-changed-tests.md)
