@@ -138,7 +138,7 @@ releases in `test/upgrade`.
 
 ## Tests that changed after ac98e300
 
-The verdicts come from reading every changed line of the existing tests and their harnesses. No script in `internal/metadata/testdata`,
+The verdicts come from reading every changed line of the existing tests and their harnesses, up to 36921ff7. No script in `internal/metadata/testdata`,
 no model and no existing search changed. With one cell, the simulation draws the same random numbers for its scenarios and workload as
 before, and `test/faults` kept its limits and seeds.
 
