@@ -56,7 +56,8 @@ With a fixed window of 128 MiB in flight:
 
 The window was meant only to bound memory, and the limit of puts was expected to be the operator's concern through `--rate`. That was wrong: 128 MiB at 300 MB/s is a queue of 0.4 s, in which the clients' puts
 wait too. The window now starts at 2 MiB, and grows only while reads and stage calls take less than 15 ms beyond their transfer. In a simulated queue it uses over 90% of disks of 100 to 3,000 MB/s, with waits under 30 ms.
-The table precedes that change, and the concurrent staging of versions.
+The table precedes that change, and the concurrent staging of versions. With both, dd8305e0 moved 3,000 photos at 276, 378 and 389 MB/s in three runs on an idle
+machine. The put p99 was **967**, 37 and 39 ms, and the first run's stall is unexplained.
 
 A first move of one slot took 1.0 to 3.2 s. Its election held the destination's puts for 0.51 to 0.59 s in 11 runs, and for 1.02 s in one.
 

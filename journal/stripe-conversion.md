@@ -63,3 +63,19 @@ These are single runs with all 16 nodes on **3 cores of a busy machine,** so the
 
 Without an effective limit on the rate, 159 chunks were converted and 1,422 fragments reconstructed per second. That conversion saturated the cores, and the p99 of gets rose to 1.3 s.
 The allocated space fell from 3.03 to 1.44 times the size. With 3 failure domains and 5+4, it fell to 1.86.
+
+## On an idle machine
+
+dd8305e0 ran three times on 32 cores and one disk, with the default of 2,000 photos and the same rate limit.
+
+| | Run 1 | Run 2 | Run 3 | Goal |
+|---|---|---|---|---|
+| Conversions per second | 700 | 1,038 | 1,002 | 2,000 |
+| Get p99 meanwhile, ms | 58 | 34 | 27 | 25 |
+| CPU time per get of replicas; stripes; stripes with 3 volumes killed, µs | 1,019; 2,895; 2,157 | 956; 2,784; 2,269 | 875; 2,497; 2,194 | 3 times |
+| Their p99, ms | 5.9; 9.9; 7.5 | 6.4; 7.2; 7.6 | 6.1; 7.2; 7.0 | 25 |
+| Reconstructions per second | 4,161 | 4,664 | 4,760 | |
+| Allocated space factor, before and after | 3.03; **3.79** | 3.03; **3.64** | 3.03; **2.88** | 1.6 |
+
+The conversion misses its goals. **The space had not returned when the benchmark measured it,** which it does after the first interval in which the allocation
+does not shrink. The volumes may not have begun to punch the holes by then, but these runs do not show that.

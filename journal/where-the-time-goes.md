@@ -200,3 +200,31 @@ One caller and **one run** of 0.4 s per cell, on that machine and a tmpfs. The c
 - The command line pays about 40 ms for its start and its TLS handshakes with 6 nodes.
 - **The last two figures for 150 MB are unexplained.** The volumes took twice the CPU time for the same bytes, and those cells ran last, so the tmpfs may have reached memory that the virtual machine had never touched.
   On a disk and 5 busy cores, the Go client took 500 ms and S3 493. On a tmpfs there, they took 505 and 518 against 438 and 387, and the Go client mostly waited for its 4 chunks in flight. Nothing was changed.
+
+## After group commit and grouped reads
+
+4ff7ec03 adds [group commit](group-commit.md) and [grouped reads](grouped-writes.md), and also the code of cells and stripes. It alternated three times with 33daf671
+and SeaweedFS 4.18 on an idle machine, with the same command and its own generator. The cells are µs of server CPU time per operation.
+
+| workload | 33daf671 | 4ff7ec03 | gain | goal | SeaweedFS | against it | goal |
+|---|---|---|---|---|---|---|---|
+| gets of photos | 835; 813; 836 | 696; 746; 679 | 1.20 | 1.3 | 2,074; 1,953; 1,943 | 2.8 | 3 |
+| gets of 4 KB | 208; 210; 205 | 145; 155; 136 | 1.43 | | | | |
+| mix of 4 KB | 381; 366; 370 | 282; 293; 267 | 1.31 | 1.8 | 1,145; 1,180; 1,125 | 4.1 | 6 |
+| puts of 4 KB | 985; 941; 1,024 | 551; 568; 520 | 1.79 | 1.6 | | | |
+| mix of photos | 2,011; 2,067; 2,045 | 1,631; 1,595; 1,579 | 1.28 | 1.8 | 4,561; 4,445; 4,178 | 2.8 | 3 |
+| puts of photos | 7,356; 6,630; 5,446 | 6,402; 5,785; 5,902 | 1.12 | 1.5 | | | |
+
+| operations/s | 33daf671 | 4ff7ec03 |
+|---|---|---|
+| gets of photos | 23,630; 24,052; 23,675 | 24,879; 22,496; 25,654 |
+| gets of 4 KB | 99,181; 98,576; 101,844 | 106,873; 96,571; 113,269 |
+| mix of 4 KB | 49,181; 53,434; 53,157 | 60,950; 54,296; 67,049 |
+| puts of 4 KB | 11,955; 12,396; 11,365 | 12,997; 12,452; 13,731 |
+| mix of photos | 2,347; 2,683; 2,725 | 5,463; 5,726; 4,991 |
+| puts of photos | 729; 406; 1,525 | 357; 371; 408 |
+
+- Only the puts of 4 KB meet their goal. These times omit kernel workers, so the gain of the whole machine is lower.
+- The new build's puts of photos again ran at the disk's sustained rate, and their gain is within the old build's range. [Runs of puts alone](group-commit.md) showed 1.43.
+- The mix of photos is no cheaper than at 92c0abb6, whose gain was 1.36 on another host.
+- The closed-loop rates of 4 KB gained less than at 92c0abb6, because requests now wait to share a write or a log entry.
