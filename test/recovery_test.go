@@ -277,11 +277,13 @@ func TestSupersededCoordinatorsServeNothing(t *testing.T) {
 func TestRecoverFromCurrentSurvivorLosesNothing(t *testing.T) {
 	cluster := startCluster(t, testcluster.Options{VolumeCount: 3})
 	contents := putObjects(t, cluster, 30)
+	running := cluster.WaitForLeader()
+	requireFailure(t, cluster.Run("recover", running.DataDirectory, "--data-dir", running.DataDirectory+".old",
+		"--advertise", running.Address), exitFailure, "locked")
+	// An election during that command would have left its coordinator behind.
 	survivor := cluster.WaitForLeader()
-	oldDirectory := survivor.DataDirectory + ".old"
-	requireFailure(t, cluster.Run("recover", survivor.DataDirectory, "--data-dir", oldDirectory, "--advertise",
-		survivor.Address), exitFailure, "locked")
 	testcluster.KillNodes(cluster.Coordinators...)
+	oldDirectory := survivor.DataDirectory + ".old"
 	requireFailure(t, cluster.Run(getRecoveryArguments("recover", survivor.DataDirectory, survivor)...), exitFailure,
 		"must differ")
 	require.NoError(t, os.Rename(survivor.DataDirectory, oldDirectory))
