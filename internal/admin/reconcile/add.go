@@ -101,6 +101,14 @@ func joinCluster(ctx context.Context, home, joining *cell) error {
 	if home.report.RootKeyHash == 0 {
 		return errors.New("the cluster has no root key: run 'zalstore cluster-version raise'")
 	}
+	// An interrupted addition may have given the cell list to the new cell, and not yet to the others.
+	isHome := func(record *protocol.CellRecord) bool {
+		return record.Cell == home.number && record.ClusterId == home.report.Record.ClusterId
+	}
+	if state := joining.report.State; state.GetCell() == joining.number && home.report.State.GetIsFenced() &&
+		slices.ContainsFunc(state.GetList().GetCells(), isHome) {
+		return nil
+	}
 	record := joining.report.Record.CloneVT()
 	record.Cell = joining.number
 	join := &protocol.JoinCells{

@@ -285,3 +285,29 @@ func TestHomeCellShowsTheSuspendedRulesOfARolledBackCell(t *testing.T) {
 		}
 	})
 }
+
+func TestAdditionCanBeRepeatedAfterOnlyTheNewCellHasTheList(t *testing.T) {
+	runWithSeparateCells(t, 2, func(t *testing.T, f *fixture) {
+		// The delay lets the new cell apply each step first.
+		for _, node := range f.cluster.Cells[0].Coordinators {
+			f.cluster.Fabric.SetDelay("operator", node.Name, 100*time.Millisecond)
+		}
+		f.setApplyHook(func(store *metadata.Store) {
+			if store.GetCellState().HasSeveralCells() {
+				f.cluster.Fabric.Isolate("operator")
+			}
+		})
+		require.Error(t, f.cluster.AddCell(t, 1))
+		f.setApplyHook(nil)
+		for _, node := range f.cluster.Cells[0].Coordinators {
+			f.cluster.Fabric.ResetConnections(node.Name)
+		}
+		f.putKeys("during")
+		f.cluster.Fabric.Heal()
+		require.NoError(t, f.cluster.AddCell(t, 1))
+		f.connectClients()
+		require.NoError(t, f.store.CreateBucket(t.Context(), "later"))
+		require.NoError(t, f.moveSlots(t.Context(), 0, 1))
+		f.requireIntact()
+	})
+}
