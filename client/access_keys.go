@@ -7,6 +7,7 @@ import (
 	"encoding/base32"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -20,6 +21,11 @@ const (
 	accessKeySecretLength = 40
 )
 
+var (
+	importedIDPattern     = regexp.MustCompile(`^[A-Z0-9]{16,128}$`)
+	importedSecretPattern = regexp.MustCompile(`^[!-~]{16,128}$`)
+)
+
 // AccessKey is a credential for the S3 gateway.
 type AccessKey struct {
 	ID      string
@@ -27,6 +33,11 @@ type AccessKey struct {
 	Name    string
 	Grants  []Grant
 	Created time.Time
+}
+
+// HasSameAccess reports whether other has the same ID, secret and grants.
+func (k AccessKey) HasSameAccess(other AccessKey) bool {
+	return k.ID == other.ID && k.Secret == other.Secret && slices.Equal(k.Grants, other.Grants)
 }
 
 // CreateAccessKey generates and stores a credential for the S3 gateway. name is a label for operators. A repetition
@@ -43,18 +54,9 @@ func (c *Client) CreateAccessKey(ctx context.Context, name string, grants []Gran
 		derivedID := base32.StdEncoding.EncodeToString(fields.deriveRequestID(token))
 		key.Id = (accessKeyIDPrefix + derivedID)[:accessKeyIDLength]
 	}
-	for _, grant := range grants {
-		if err := validateGrant(grant); err != nil {
-			return AccessKey{}, err
-		}
-		key.Grants = append(key.Grants,
-			&protocol.Grant{Bucket: grant.Bucket, CanWrite: grant.CanWrite, Actions: uint32(grant.Actions)})
-	}
-	outcome, err := c.mutate(ctx, homeTarget, fields, &protocol.Mutation{Operation: &protocol.Mutation_CreateAccessKey{
-		CreateAccessKey: &protocol.CreateAccessKey{AccessKey: key},
-	}})
+	outcome, err := c.storeAccessKey(ctx, fields, key, grants)
 	if err != nil {
-		return AccessKey{}, exportError(err)
+		return AccessKey{}, err
 	}
 	if token != "" {
 		return c.readCreatedKey(ctx, key.Id)
@@ -63,17 +65,76 @@ func (c *Client) CreateAccessKey(ctx context.Context, name string, grants []Gran
 	return decodeAccessKey(key), nil
 }
 
+// ImportAccessKey stores a key that another cluster has created, so that both accept its signatures, presigned URLs and
+// temporary credentials. It ignores key.Created. It succeeds without a change if an equal key exists, and fails with
+// [ErrInvalidArgument] if the ID has another secret or other grants.
+//
+// The ID must be 16 to 128 capital letters and digits, and the secret 16 to 128 visible ASCII characters.
+func (c *Client) ImportAccessKey(ctx context.Context, key AccessKey) error {
+	if !importedIDPattern.MatchString(key.ID) {
+		return newErrorf(ErrInvalidArgument, "access key ID is %.140q, expected 16 to 128 capital letters and digits", key.ID)
+	}
+	if !importedSecretPattern.MatchString(key.Secret) {
+		return newErrorf(ErrInvalidArgument, "secret of access key %s is not 16 to 128 visible ASCII characters", key.ID)
+	}
+	fields := identity{"ImportAccessKey", key.ID, key.Secret, fmt.Sprint(key.Grants)}
+	record := &protocol.AccessKey{Id: key.ID, Secret: key.Secret, Name: key.Name}
+	_, err := c.storeAccessKey(ctx, fields, record, key.Grants)
+	if !errors.Is(err, ErrInvalidArgument) {
+		return err
+	}
+	switch existing, findErr := c.findAccessKey(ctx, key.ID); {
+	case findErr != nil:
+		return exportError(findErr)
+	case existing == nil:
+		return err
+	case !key.HasSameAccess(decodeAccessKey(existing)):
+		return newErrorf(ErrInvalidArgument, "access key %s already exists with another secret or other grants", key.ID)
+	default:
+		return nil
+	}
+}
+
+// storeAccessKey adds grants to key.
+func (c *Client) storeAccessKey(
+	ctx context.Context, fields identity, key *protocol.AccessKey, grants []Grant,
+) (*protocol.Outcome, error) {
+	for _, grant := range grants {
+		if err := validateGrant(grant); err != nil {
+			return nil, err
+		}
+		key.Grants = append(key.Grants,
+			&protocol.Grant{Bucket: grant.Bucket, CanWrite: grant.CanWrite, Actions: uint32(grant.Actions)})
+	}
+	outcome, err := c.mutate(ctx, homeTarget, fields, &protocol.Mutation{Operation: &protocol.Mutation_CreateAccessKey{
+		CreateAccessKey: &protocol.CreateAccessKey{AccessKey: key},
+	}})
+	return outcome, exportError(err)
+}
+
 // readCreatedKey reports a failed read as ErrOutcomeUnknown, because ErrUnavailable would deny that the key exists.
 func (c *Client) readCreatedKey(ctx context.Context, id string) (AccessKey, error) {
+	switch key, err := c.findAccessKey(ctx, id); {
+	case err != nil:
+		return AccessKey{}, classifyError(ErrOutcomeUnknown, cmp.Or(ctx.Err(), errors.New(exportError(err).Error())))
+	case key == nil:
+		return AccessKey{}, newErrorf(ErrAccessKeyNotFound, "access key %q has been revoked", id)
+	default:
+		return decodeAccessKey(key), nil
+	}
+}
+
+// findAccessKey returns nil if the key does not exist.
+func (c *Client) findAccessKey(ctx context.Context, id string) (*protocol.AccessKey, error) {
 	// The page after a prefix of id normally begins with id.
 	for startAfter := id[:len(id)-1]; startAfter < id; {
 		page, err := c.query(ctx, homeTarget, newAccessKeyQuery(startAfter))
 		if err != nil {
-			return AccessKey{}, classifyError(ErrOutcomeUnknown, cmp.Or(ctx.Err(), errors.New(exportError(err).Error())))
+			return nil, err
 		}
 		for _, key := range page.AccessKeys {
 			if key.Id == id {
-				return decodeAccessKey(key), nil
+				return key, nil
 			}
 		}
 		if !page.IsTruncated {
@@ -81,7 +142,7 @@ func (c *Client) readCreatedKey(ctx context.Context, id string) (AccessKey, erro
 		}
 		startAfter = getLast(page.AccessKeys).GetId()
 	}
-	return AccessKey{}, newErrorf(ErrAccessKeyNotFound, "access key %q has been revoked", id)
+	return nil, nil
 }
 
 func newAccessKeyQuery(startAfter string) *protocol.Query {

@@ -191,6 +191,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Temporary credentials](temporary-credentials.md)
 - [The change feed](change-feed.md)
 - [The mirror](mirror.md)
+- [The same access keys at a second site](key-import.md)
 - [The photo-service features, tried as a user](photo-service.md)
 
 ## Operation and upgrades

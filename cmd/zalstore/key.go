@@ -19,10 +19,10 @@ import (
 )
 
 func newKeyCommand() *cobra.Command {
-	command := newParentCommand("key", "Create, list and revoke S3 access keys")
+	command := newParentCommand("key", "Create, import, list and revoke S3 access keys")
 	cluster, output := addClusterFlags(command), console.AddJSONFlag(command)
 	command.AddCommand(newKeyCreateCommand(cluster, output), newKeyListCommand(cluster, output),
-		newKeyRevokeCommand(cluster, output))
+		newKeyRevokeCommand(cluster, output), newKeyImportCommand(cluster, output))
 	return command
 }
 
@@ -54,6 +54,11 @@ func newAccessKeyResult(key client.AccessKey) accessKeyResult {
 		}
 	}
 	return result
+}
+
+func (k accessKeyResult) format() string {
+	return fmt.Sprintf("%s (%q; read: %s; read-write: %s; allow: %s)", k.ID, k.Name, formatBuckets(k.ReadBuckets),
+		formatBuckets(k.ReadWriteBuckets), formatAllowances(k.Allowances))
 }
 
 func formatBuckets(buckets []string) string {
@@ -182,10 +187,7 @@ func newKeyRevokeCommand(cluster *clusterFlags, output *console.Printer) *cobra.
 			return output.PrintLine(accessKeyResult{ID: id}, "Revoked access key %s in every cell", id)
 		}
 		key := newAccessKeyResult(keys[index])
-		preview := fmt.Sprintf("This permanently revokes access key %s (%q; read: %s; read-write: %s; allow: %s) and its "+
-			"presigned URLs.",
-			key.ID, key.Name, formatBuckets(key.ReadBuckets), formatBuckets(key.ReadWriteBuckets),
-			formatAllowances(key.Allowances))
+		preview := "This permanently revokes access key " + key.format() + " and its presigned URLs."
 		if err := confirmation.ConfirmPreview(ctx, key, preview); err != nil {
 			return err
 		}

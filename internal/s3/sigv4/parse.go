@@ -153,7 +153,7 @@ func checkAlgorithm(algorithm string, code s3error.Code) error {
 }
 
 // setCredential stores the elements of credential and returns the time of a.timestamp. It accepts any region: a
-// cluster has only one, and its access keys are valid nowhere else.
+// cluster has only one, and a mirror's site that has imported its access keys must accept the same signatures.
 func (a *Authorization) setCredential(credential, suffix string, code s3error.Code) (time.Time, error) {
 	signingTime, err := time.Parse(timestampLayout, a.timestamp)
 	if err != nil {
