@@ -125,6 +125,17 @@ func describeMutation(mutation *protocol.Mutation) (operation string, details []
 		return "DeleteBucket", describeBucket(m.DeleteBucket.GetBucket())
 	case *protocol.Mutation_SetBucketCors:
 		return "SetBucketCORS", describeBucket(m.SetBucketCors.GetBucket())
+	case *protocol.Mutation_SetBucketTags:
+		return "SetBucketTags", describeBucket(m.SetBucketTags.GetBucket())
+	case *protocol.Mutation_SetBucketEncryption:
+		return "SetBucketEncryption", describeBucket(m.SetBucketEncryption.GetBucket())
+	case *protocol.Mutation_SetOwnershipControls:
+		return "SetOwnershipControls", describeBucket(m.SetOwnershipControls.GetBucket())
+	case *protocol.Mutation_SetPublicAccessBlock:
+		block := m.SetPublicAccessBlock.GetBlock()
+		return "SetPublicAccessBlock", describeBucket(m.SetPublicAccessBlock.GetBucket(),
+			slog.Bool("blocks_public_policy", block.GetBlocksPublicPolicy()),
+			slog.Bool("restricts_public_buckets", block.GetRestrictsPublicBuckets()))
 	case *protocol.Mutation_SetBucketPolicy:
 		prefixes := fmt.Sprintf("%q", m.SetBucketPolicy.GetPolicy().GetPublicPrefixes())
 		return "SetBucketPolicy", describeBucket(m.SetBucketPolicy.GetBucket(), newLoggedString("public_prefixes", prefixes))

@@ -73,7 +73,7 @@ func (s *Store) lookUpPublicObject(
 	}
 	return readStore(s, func(d *database, r *reader) (*protocol.LookupResponse, error) {
 		b := schema.GetBucket(r, request.Bucket)
-		prefixes := newPrefixSet(b.GetDescription().GetPolicy().GetPublicPrefixes())
+		prefixes := newPrefixSet(b.GetDescription().GetPublicPrefixes())
 		if b != nil && r.err == nil && d == probed {
 			// If the row is newer than cached, that map has already been replaced.
 			cached.Store(b.Description.Name, prefixes)

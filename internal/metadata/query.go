@@ -97,7 +97,7 @@ func (r *reader) queryBuckets(query *protocol.ListBuckets) *protocol.QueryResult
 	rows := r.scanTablePage(schema.TableBucket, query.GetPage(), maxTablePageBytes, result)
 	for b := range schema.DecodeRecords[metadatapb.Bucket](r, rows) {
 		if query.GetOmitCors() {
-			b.Description.CorsConfiguration, b.Description.Policy = nil, nil
+			b.Description.CorsConfiguration, b.Description.Policy, b.Description.Tags = nil, nil, nil
 		}
 		result.Buckets = append(result.Buckets, b.Description)
 	}

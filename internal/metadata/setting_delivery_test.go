@@ -25,7 +25,14 @@ var settingExamples = map[string][]string{
 	"set_bucket_policy": {
 		`mutation{set_bucket_policy{bucket:"photos" policy{document:"policy" public_prefixes:"public/"}}}`,
 	},
-	"set_bucket_versioning": {`mutation{set_bucket_versioning{bucket:"photos" versioning:VERSIONING_ENABLED}}`},
+	"set_bucket_tags": {`mutation{set_bucket_tags{bucket:"photos" tags{key:"a" value:"b"}}}`},
+	"set_public_access_block": {
+		`mutation{set_public_access_block{bucket:"photos" block{restricts_public_buckets:true}}}`,
+		`mutation{set_public_access_block{bucket:"photos"}}`,
+	},
+	"set_bucket_encryption":  {`mutation{set_bucket_encryption{bucket:"photos" encryption{blocks_customer_keys:true}}}`},
+	"set_ownership_controls": {`mutation{set_ownership_controls{bucket:"photos" is_deleted:true}}`},
+	"set_bucket_versioning":  {`mutation{set_bucket_versioning{bucket:"photos" versioning:VERSIONING_ENABLED}}`},
 	"set_lifecycle": {
 		`mutation{set_lifecycle{bucket:"photos" lifecycle{rules{id:"a" current_age_seconds:86400} is_suspended:true}}}`,
 		`mutation{set_lifecycle{bucket:"photos" lifecycle{rules{id:"b" current_age_seconds:86400}}}}`,

@@ -43,6 +43,10 @@ type Mutation struct {
 	//	*Mutation_RevokeAccessKey
 	//	*Mutation_RefuseRequest
 	//	*Mutation_SetBucketPolicy
+	//	*Mutation_SetBucketTags
+	//	*Mutation_SetPublicAccessBlock
+	//	*Mutation_SetBucketEncryption
+	//	*Mutation_SetOwnershipControls
 	//	*Mutation_SetObjectTags
 	//	*Mutation_SetBucketVersioning
 	//	*Mutation_DeleteVersion
@@ -244,6 +248,42 @@ func (x *Mutation) GetSetBucketPolicy() *SetBucketPolicy {
 	return nil
 }
 
+func (x *Mutation) GetSetBucketTags() *SetBucketTags {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_SetBucketTags); ok {
+			return x.SetBucketTags
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetSetPublicAccessBlock() *SetPublicAccessBlock {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_SetPublicAccessBlock); ok {
+			return x.SetPublicAccessBlock
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetSetBucketEncryption() *SetBucketEncryption {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_SetBucketEncryption); ok {
+			return x.SetBucketEncryption
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetSetOwnershipControls() *SetOwnershipControls {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_SetOwnershipControls); ok {
+			return x.SetOwnershipControls
+		}
+	}
+	return nil
+}
+
 func (x *Mutation) GetSetObjectTags() *SetObjectTags {
 	if x != nil {
 		if x, ok := x.Operation.(*Mutation_SetObjectTags); ok {
@@ -373,6 +413,22 @@ type Mutation_SetBucketPolicy struct {
 	SetBucketPolicy *SetBucketPolicy `protobuf:"bytes,17,opt,name=set_bucket_policy,json=setBucketPolicy,proto3,oneof"`
 }
 
+type Mutation_SetBucketTags struct {
+	SetBucketTags *SetBucketTags `protobuf:"bytes,193,opt,name=set_bucket_tags,json=setBucketTags,proto3,oneof"`
+}
+
+type Mutation_SetPublicAccessBlock struct {
+	SetPublicAccessBlock *SetPublicAccessBlock `protobuf:"bytes,194,opt,name=set_public_access_block,json=setPublicAccessBlock,proto3,oneof"`
+}
+
+type Mutation_SetBucketEncryption struct {
+	SetBucketEncryption *SetBucketEncryption `protobuf:"bytes,195,opt,name=set_bucket_encryption,json=setBucketEncryption,proto3,oneof"`
+}
+
+type Mutation_SetOwnershipControls struct {
+	SetOwnershipControls *SetOwnershipControls `protobuf:"bytes,196,opt,name=set_ownership_controls,json=setOwnershipControls,proto3,oneof"`
+}
+
 type Mutation_SetObjectTags struct {
 	SetObjectTags *SetObjectTags `protobuf:"bytes,18,opt,name=set_object_tags,json=setObjectTags,proto3,oneof"`
 }
@@ -428,6 +484,14 @@ func (*Mutation_RevokeAccessKey) isMutation_Operation() {}
 func (*Mutation_RefuseRequest) isMutation_Operation() {}
 
 func (*Mutation_SetBucketPolicy) isMutation_Operation() {}
+
+func (*Mutation_SetBucketTags) isMutation_Operation() {}
+
+func (*Mutation_SetPublicAccessBlock) isMutation_Operation() {}
+
+func (*Mutation_SetBucketEncryption) isMutation_Operation() {}
+
+func (*Mutation_SetOwnershipControls) isMutation_Operation() {}
 
 func (*Mutation_SetObjectTags) isMutation_Operation() {}
 
@@ -590,6 +654,7 @@ func (x *Outcome) GetSlotPlusOne() uint32 {
 type CreateBucket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Tags          []*BucketTag           `protobuf:"bytes,193,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,6 +694,13 @@ func (x *CreateBucket) GetBucket() string {
 		return x.Bucket
 	}
 	return ""
+}
+
+func (x *CreateBucket) GetTags() []*BucketTag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
 }
 
 // DeleteBucket fails while the bucket has objects. It aborts the bucket's open uploads.
@@ -1756,7 +1828,7 @@ var File_internal_protocol_mutations_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/mutations.proto\x12\vzalstore.v1\x1a\x1cinternal/protocol/feed.proto\x1a!internal/protocol/lifecycle.proto\x1a\x1dinternal/protocol/types.proto\"\xc4\f\n" +
+	"!internal/protocol/mutations.proto\x12\vzalstore.v1\x1a)internal/protocol/bucket_attributes.proto\x1a\x1cinternal/protocol/feed.proto\x1a!internal/protocol/lifecycle.proto\x1a\x1dinternal/protocol/types.proto\"\x9d\x0f\n" +
 	"\bMutation\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.zalstore.v1.RequestR\arequest\x12@\n" +
 	"\rcreate_bucket\x18\x02 \x01(\v2\x19.zalstore.v1.CreateBucketH\x00R\fcreateBucket\x12@\n" +
@@ -1779,7 +1851,11 @@ const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"\x11create_access_key\x18\x0e \x01(\v2\x1c.zalstore.v1.CreateAccessKeyH\x00R\x0fcreateAccessKey\x12J\n" +
 	"\x11revoke_access_key\x18\x0f \x01(\v2\x1c.zalstore.v1.RevokeAccessKeyH\x00R\x0frevokeAccessKey\x12C\n" +
 	"\x0erefuse_request\x18\x10 \x01(\v2\x1a.zalstore.v1.RefuseRequestH\x00R\rrefuseRequest\x12J\n" +
-	"\x11set_bucket_policy\x18\x11 \x01(\v2\x1c.zalstore.v1.SetBucketPolicyH\x00R\x0fsetBucketPolicy\x12D\n" +
+	"\x11set_bucket_policy\x18\x11 \x01(\v2\x1c.zalstore.v1.SetBucketPolicyH\x00R\x0fsetBucketPolicy\x12E\n" +
+	"\x0fset_bucket_tags\x18\xc1\x01 \x01(\v2\x1a.zalstore.v1.SetBucketTagsH\x00R\rsetBucketTags\x12[\n" +
+	"\x17set_public_access_block\x18\xc2\x01 \x01(\v2!.zalstore.v1.SetPublicAccessBlockH\x00R\x14setPublicAccessBlock\x12W\n" +
+	"\x15set_bucket_encryption\x18\xc3\x01 \x01(\v2 .zalstore.v1.SetBucketEncryptionH\x00R\x13setBucketEncryption\x12Z\n" +
+	"\x16set_ownership_controls\x18\xc4\x01 \x01(\v2!.zalstore.v1.SetOwnershipControlsH\x00R\x14setOwnershipControls\x12D\n" +
 	"\x0fset_object_tags\x18\x12 \x01(\v2\x1a.zalstore.v1.SetObjectTagsH\x00R\rsetObjectTags\x12V\n" +
 	"\x15set_bucket_versioning\x18\x13 \x01(\v2 .zalstore.v1.SetBucketVersioningH\x00R\x13setBucketVersioning\x12C\n" +
 	"\x0edelete_version\x18\x14 \x01(\v2\x1a.zalstore.v1.DeleteVersionH\x00R\rdeleteVersion\x12:\n" +
@@ -1803,9 +1879,10 @@ const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"\x10is_delete_marker\x18\n" +
 	" \x01(\bR\x0eisDeleteMarker\x12*\n" +
 	"\x11source_version_id\x18\v \x01(\tR\x0fsourceVersionId\x12\"\n" +
-	"\rslot_plus_one\x18d \x01(\rR\vslotPlusOne\"&\n" +
+	"\rslot_plus_one\x18d \x01(\rR\vslotPlusOne\"S\n" +
 	"\fCreateBucket\x12\x16\n" +
-	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"M\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12+\n" +
+	"\x04tags\x18\xc1\x01 \x03(\v2\x16.zalstore.v1.BucketTagR\x04tags\"M\n" +
 	"\fDeleteBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12%\n" +
 	"\x0eif_unversioned\x18\x02 \x01(\bR\rifUnversioned\"V\n" +
@@ -1898,42 +1975,47 @@ func file_internal_protocol_mutations_proto_rawDescGZIP() []byte {
 
 var file_internal_protocol_mutations_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_protocol_mutations_proto_goTypes = []any{
-	(*Mutation)(nil),            // 0: zalstore.v1.Mutation
-	(*Outcome)(nil),             // 1: zalstore.v1.Outcome
-	(*CreateBucket)(nil),        // 2: zalstore.v1.CreateBucket
-	(*DeleteBucket)(nil),        // 3: zalstore.v1.DeleteBucket
-	(*SetBucketCORS)(nil),       // 4: zalstore.v1.SetBucketCORS
-	(*SetBucketPolicy)(nil),     // 5: zalstore.v1.SetBucketPolicy
-	(*SetBucketVersioning)(nil), // 6: zalstore.v1.SetBucketVersioning
-	(*PutEmptyObject)(nil),      // 7: zalstore.v1.PutEmptyObject
-	(*DeleteObject)(nil),        // 8: zalstore.v1.DeleteObject
-	(*DeleteVersion)(nil),       // 9: zalstore.v1.DeleteVersion
-	(*SetObjectTags)(nil),       // 10: zalstore.v1.SetObjectTags
-	(*UploadReference)(nil),     // 11: zalstore.v1.UploadReference
-	(*CreateUpload)(nil),        // 12: zalstore.v1.CreateUpload
-	(*BeginPart)(nil),           // 13: zalstore.v1.BeginPart
-	(*RenewLease)(nil),          // 14: zalstore.v1.RenewLease
-	(*FinishPart)(nil),          // 15: zalstore.v1.FinishPart
-	(*AbortPart)(nil),           // 16: zalstore.v1.AbortPart
-	(*CompleteUpload)(nil),      // 17: zalstore.v1.CompleteUpload
-	(*AbortUpload)(nil),         // 18: zalstore.v1.AbortUpload
-	(*CreateAccessKey)(nil),     // 19: zalstore.v1.CreateAccessKey
-	(*RevokeAccessKey)(nil),     // 20: zalstore.v1.RevokeAccessKey
-	(*RefuseRequest)(nil),       // 21: zalstore.v1.RefuseRequest
-	(*Request)(nil),             // 22: zalstore.v1.Request
-	(*EnableFeed)(nil),          // 23: zalstore.v1.EnableFeed
-	(*DisableFeed)(nil),         // 24: zalstore.v1.DisableFeed
-	(*SetLifecycle)(nil),        // 25: zalstore.v1.SetLifecycle
-	(Code)(0),                   // 26: zalstore.v1.Code
-	(*Object)(nil),              // 27: zalstore.v1.Object
-	(*Volume)(nil),              // 28: zalstore.v1.Volume
-	(*BucketPolicy)(nil),        // 29: zalstore.v1.BucketPolicy
-	(Versioning)(0),             // 30: zalstore.v1.Versioning
-	(*Digests)(nil),             // 31: zalstore.v1.Digests
-	(*Header)(nil),              // 32: zalstore.v1.Header
-	(*Condition)(nil),           // 33: zalstore.v1.Condition
-	(*Upload)(nil),              // 34: zalstore.v1.Upload
-	(*AccessKey)(nil),           // 35: zalstore.v1.AccessKey
+	(*Mutation)(nil),             // 0: zalstore.v1.Mutation
+	(*Outcome)(nil),              // 1: zalstore.v1.Outcome
+	(*CreateBucket)(nil),         // 2: zalstore.v1.CreateBucket
+	(*DeleteBucket)(nil),         // 3: zalstore.v1.DeleteBucket
+	(*SetBucketCORS)(nil),        // 4: zalstore.v1.SetBucketCORS
+	(*SetBucketPolicy)(nil),      // 5: zalstore.v1.SetBucketPolicy
+	(*SetBucketVersioning)(nil),  // 6: zalstore.v1.SetBucketVersioning
+	(*PutEmptyObject)(nil),       // 7: zalstore.v1.PutEmptyObject
+	(*DeleteObject)(nil),         // 8: zalstore.v1.DeleteObject
+	(*DeleteVersion)(nil),        // 9: zalstore.v1.DeleteVersion
+	(*SetObjectTags)(nil),        // 10: zalstore.v1.SetObjectTags
+	(*UploadReference)(nil),      // 11: zalstore.v1.UploadReference
+	(*CreateUpload)(nil),         // 12: zalstore.v1.CreateUpload
+	(*BeginPart)(nil),            // 13: zalstore.v1.BeginPart
+	(*RenewLease)(nil),           // 14: zalstore.v1.RenewLease
+	(*FinishPart)(nil),           // 15: zalstore.v1.FinishPart
+	(*AbortPart)(nil),            // 16: zalstore.v1.AbortPart
+	(*CompleteUpload)(nil),       // 17: zalstore.v1.CompleteUpload
+	(*AbortUpload)(nil),          // 18: zalstore.v1.AbortUpload
+	(*CreateAccessKey)(nil),      // 19: zalstore.v1.CreateAccessKey
+	(*RevokeAccessKey)(nil),      // 20: zalstore.v1.RevokeAccessKey
+	(*RefuseRequest)(nil),        // 21: zalstore.v1.RefuseRequest
+	(*Request)(nil),              // 22: zalstore.v1.Request
+	(*SetBucketTags)(nil),        // 23: zalstore.v1.SetBucketTags
+	(*SetPublicAccessBlock)(nil), // 24: zalstore.v1.SetPublicAccessBlock
+	(*SetBucketEncryption)(nil),  // 25: zalstore.v1.SetBucketEncryption
+	(*SetOwnershipControls)(nil), // 26: zalstore.v1.SetOwnershipControls
+	(*EnableFeed)(nil),           // 27: zalstore.v1.EnableFeed
+	(*DisableFeed)(nil),          // 28: zalstore.v1.DisableFeed
+	(*SetLifecycle)(nil),         // 29: zalstore.v1.SetLifecycle
+	(Code)(0),                    // 30: zalstore.v1.Code
+	(*Object)(nil),               // 31: zalstore.v1.Object
+	(*Volume)(nil),               // 32: zalstore.v1.Volume
+	(*BucketTag)(nil),            // 33: zalstore.v1.BucketTag
+	(*BucketPolicy)(nil),         // 34: zalstore.v1.BucketPolicy
+	(Versioning)(0),              // 35: zalstore.v1.Versioning
+	(*Digests)(nil),              // 36: zalstore.v1.Digests
+	(*Header)(nil),               // 37: zalstore.v1.Header
+	(*Condition)(nil),            // 38: zalstore.v1.Condition
+	(*Upload)(nil),               // 39: zalstore.v1.Upload
+	(*AccessKey)(nil),            // 40: zalstore.v1.AccessKey
 }
 var file_internal_protocol_mutations_proto_depIdxs = []int32{
 	22, // 0: zalstore.v1.Mutation.request:type_name -> zalstore.v1.Request
@@ -1953,39 +2035,44 @@ var file_internal_protocol_mutations_proto_depIdxs = []int32{
 	20, // 14: zalstore.v1.Mutation.revoke_access_key:type_name -> zalstore.v1.RevokeAccessKey
 	21, // 15: zalstore.v1.Mutation.refuse_request:type_name -> zalstore.v1.RefuseRequest
 	5,  // 16: zalstore.v1.Mutation.set_bucket_policy:type_name -> zalstore.v1.SetBucketPolicy
-	10, // 17: zalstore.v1.Mutation.set_object_tags:type_name -> zalstore.v1.SetObjectTags
-	6,  // 18: zalstore.v1.Mutation.set_bucket_versioning:type_name -> zalstore.v1.SetBucketVersioning
-	9,  // 19: zalstore.v1.Mutation.delete_version:type_name -> zalstore.v1.DeleteVersion
-	23, // 20: zalstore.v1.Mutation.enable_feed:type_name -> zalstore.v1.EnableFeed
-	24, // 21: zalstore.v1.Mutation.disable_feed:type_name -> zalstore.v1.DisableFeed
-	25, // 22: zalstore.v1.Mutation.set_lifecycle:type_name -> zalstore.v1.SetLifecycle
-	26, // 23: zalstore.v1.Outcome.code:type_name -> zalstore.v1.Code
-	27, // 24: zalstore.v1.Outcome.object:type_name -> zalstore.v1.Object
-	28, // 25: zalstore.v1.Outcome.volume:type_name -> zalstore.v1.Volume
-	29, // 26: zalstore.v1.SetBucketPolicy.policy:type_name -> zalstore.v1.BucketPolicy
-	30, // 27: zalstore.v1.SetBucketVersioning.versioning:type_name -> zalstore.v1.Versioning
-	31, // 28: zalstore.v1.PutEmptyObject.digests:type_name -> zalstore.v1.Digests
-	32, // 29: zalstore.v1.PutEmptyObject.headers:type_name -> zalstore.v1.Header
-	33, // 30: zalstore.v1.PutEmptyObject.condition:type_name -> zalstore.v1.Condition
-	33, // 31: zalstore.v1.DeleteObject.condition:type_name -> zalstore.v1.Condition
-	33, // 32: zalstore.v1.DeleteVersion.condition:type_name -> zalstore.v1.Condition
-	34, // 33: zalstore.v1.CreateUpload.upload:type_name -> zalstore.v1.Upload
-	11, // 34: zalstore.v1.BeginPart.upload:type_name -> zalstore.v1.UploadReference
-	11, // 35: zalstore.v1.RenewLease.upload:type_name -> zalstore.v1.UploadReference
-	11, // 36: zalstore.v1.FinishPart.upload:type_name -> zalstore.v1.UploadReference
-	31, // 37: zalstore.v1.FinishPart.digests:type_name -> zalstore.v1.Digests
-	11, // 38: zalstore.v1.AbortPart.upload:type_name -> zalstore.v1.UploadReference
-	11, // 39: zalstore.v1.CompleteUpload.upload:type_name -> zalstore.v1.UploadReference
-	31, // 40: zalstore.v1.CompleteUpload.digests:type_name -> zalstore.v1.Digests
-	33, // 41: zalstore.v1.CompleteUpload.condition:type_name -> zalstore.v1.Condition
-	11, // 42: zalstore.v1.AbortUpload.upload:type_name -> zalstore.v1.UploadReference
-	35, // 43: zalstore.v1.CreateAccessKey.access_key:type_name -> zalstore.v1.AccessKey
-	26, // 44: zalstore.v1.RefuseRequest.code:type_name -> zalstore.v1.Code
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	23, // 17: zalstore.v1.Mutation.set_bucket_tags:type_name -> zalstore.v1.SetBucketTags
+	24, // 18: zalstore.v1.Mutation.set_public_access_block:type_name -> zalstore.v1.SetPublicAccessBlock
+	25, // 19: zalstore.v1.Mutation.set_bucket_encryption:type_name -> zalstore.v1.SetBucketEncryption
+	26, // 20: zalstore.v1.Mutation.set_ownership_controls:type_name -> zalstore.v1.SetOwnershipControls
+	10, // 21: zalstore.v1.Mutation.set_object_tags:type_name -> zalstore.v1.SetObjectTags
+	6,  // 22: zalstore.v1.Mutation.set_bucket_versioning:type_name -> zalstore.v1.SetBucketVersioning
+	9,  // 23: zalstore.v1.Mutation.delete_version:type_name -> zalstore.v1.DeleteVersion
+	27, // 24: zalstore.v1.Mutation.enable_feed:type_name -> zalstore.v1.EnableFeed
+	28, // 25: zalstore.v1.Mutation.disable_feed:type_name -> zalstore.v1.DisableFeed
+	29, // 26: zalstore.v1.Mutation.set_lifecycle:type_name -> zalstore.v1.SetLifecycle
+	30, // 27: zalstore.v1.Outcome.code:type_name -> zalstore.v1.Code
+	31, // 28: zalstore.v1.Outcome.object:type_name -> zalstore.v1.Object
+	32, // 29: zalstore.v1.Outcome.volume:type_name -> zalstore.v1.Volume
+	33, // 30: zalstore.v1.CreateBucket.tags:type_name -> zalstore.v1.BucketTag
+	34, // 31: zalstore.v1.SetBucketPolicy.policy:type_name -> zalstore.v1.BucketPolicy
+	35, // 32: zalstore.v1.SetBucketVersioning.versioning:type_name -> zalstore.v1.Versioning
+	36, // 33: zalstore.v1.PutEmptyObject.digests:type_name -> zalstore.v1.Digests
+	37, // 34: zalstore.v1.PutEmptyObject.headers:type_name -> zalstore.v1.Header
+	38, // 35: zalstore.v1.PutEmptyObject.condition:type_name -> zalstore.v1.Condition
+	38, // 36: zalstore.v1.DeleteObject.condition:type_name -> zalstore.v1.Condition
+	38, // 37: zalstore.v1.DeleteVersion.condition:type_name -> zalstore.v1.Condition
+	39, // 38: zalstore.v1.CreateUpload.upload:type_name -> zalstore.v1.Upload
+	11, // 39: zalstore.v1.BeginPart.upload:type_name -> zalstore.v1.UploadReference
+	11, // 40: zalstore.v1.RenewLease.upload:type_name -> zalstore.v1.UploadReference
+	11, // 41: zalstore.v1.FinishPart.upload:type_name -> zalstore.v1.UploadReference
+	36, // 42: zalstore.v1.FinishPart.digests:type_name -> zalstore.v1.Digests
+	11, // 43: zalstore.v1.AbortPart.upload:type_name -> zalstore.v1.UploadReference
+	11, // 44: zalstore.v1.CompleteUpload.upload:type_name -> zalstore.v1.UploadReference
+	36, // 45: zalstore.v1.CompleteUpload.digests:type_name -> zalstore.v1.Digests
+	38, // 46: zalstore.v1.CompleteUpload.condition:type_name -> zalstore.v1.Condition
+	11, // 47: zalstore.v1.AbortUpload.upload:type_name -> zalstore.v1.UploadReference
+	40, // 48: zalstore.v1.CreateAccessKey.access_key:type_name -> zalstore.v1.AccessKey
+	30, // 49: zalstore.v1.RefuseRequest.code:type_name -> zalstore.v1.Code
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_mutations_proto_init() }
@@ -1993,6 +2080,7 @@ func file_internal_protocol_mutations_proto_init() {
 	if File_internal_protocol_mutations_proto != nil {
 		return
 	}
+	file_internal_protocol_bucket_attributes_proto_init()
 	file_internal_protocol_feed_proto_init()
 	file_internal_protocol_lifecycle_proto_init()
 	file_internal_protocol_types_proto_init()
@@ -2013,6 +2101,10 @@ func file_internal_protocol_mutations_proto_init() {
 		(*Mutation_RevokeAccessKey)(nil),
 		(*Mutation_RefuseRequest)(nil),
 		(*Mutation_SetBucketPolicy)(nil),
+		(*Mutation_SetBucketTags)(nil),
+		(*Mutation_SetPublicAccessBlock)(nil),
+		(*Mutation_SetBucketEncryption)(nil),
+		(*Mutation_SetOwnershipControls)(nil),
 		(*Mutation_SetObjectTags)(nil),
 		(*Mutation_SetBucketVersioning)(nil),
 		(*Mutation_DeleteVersion)(nil),

@@ -185,6 +185,42 @@ func (m *Mutation_SetBucketPolicy) CloneVT() isMutation_Operation {
 	return r
 }
 
+func (m *Mutation_SetBucketTags) CloneVT() isMutation_Operation {
+	if m == nil {
+		return (*Mutation_SetBucketTags)(nil)
+	}
+	r := new(Mutation_SetBucketTags)
+	r.SetBucketTags = m.SetBucketTags.CloneVT()
+	return r
+}
+
+func (m *Mutation_SetPublicAccessBlock) CloneVT() isMutation_Operation {
+	if m == nil {
+		return (*Mutation_SetPublicAccessBlock)(nil)
+	}
+	r := new(Mutation_SetPublicAccessBlock)
+	r.SetPublicAccessBlock = m.SetPublicAccessBlock.CloneVT()
+	return r
+}
+
+func (m *Mutation_SetBucketEncryption) CloneVT() isMutation_Operation {
+	if m == nil {
+		return (*Mutation_SetBucketEncryption)(nil)
+	}
+	r := new(Mutation_SetBucketEncryption)
+	r.SetBucketEncryption = m.SetBucketEncryption.CloneVT()
+	return r
+}
+
+func (m *Mutation_SetOwnershipControls) CloneVT() isMutation_Operation {
+	if m == nil {
+		return (*Mutation_SetOwnershipControls)(nil)
+	}
+	r := new(Mutation_SetOwnershipControls)
+	r.SetOwnershipControls = m.SetOwnershipControls.CloneVT()
+	return r
+}
+
 func (m *Mutation_SetObjectTags) CloneVT() isMutation_Operation {
 	if m == nil {
 		return (*Mutation_SetObjectTags)(nil)
@@ -273,6 +309,13 @@ func (m *CreateBucket) CloneVT() *CreateBucket {
 	}
 	r := new(CreateBucket)
 	r.Bucket = m.Bucket
+	if rhs := m.Tags; rhs != nil {
+		tmpContainer := make([]*BucketTag, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Tags = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1237,6 +1280,106 @@ func (this *Mutation_SetLifecycle) EqualVT(thatIface isMutation_Operation) bool 
 	return true
 }
 
+func (this *Mutation_SetBucketTags) EqualVT(thatIface isMutation_Operation) bool {
+	that, ok := thatIface.(*Mutation_SetBucketTags)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetBucketTags, that.SetBucketTags; p != q {
+		if p == nil {
+			p = &SetBucketTags{}
+		}
+		if q == nil {
+			q = &SetBucketTags{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Mutation_SetPublicAccessBlock) EqualVT(thatIface isMutation_Operation) bool {
+	that, ok := thatIface.(*Mutation_SetPublicAccessBlock)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetPublicAccessBlock, that.SetPublicAccessBlock; p != q {
+		if p == nil {
+			p = &SetPublicAccessBlock{}
+		}
+		if q == nil {
+			q = &SetPublicAccessBlock{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Mutation_SetBucketEncryption) EqualVT(thatIface isMutation_Operation) bool {
+	that, ok := thatIface.(*Mutation_SetBucketEncryption)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetBucketEncryption, that.SetBucketEncryption; p != q {
+		if p == nil {
+			p = &SetBucketEncryption{}
+		}
+		if q == nil {
+			q = &SetBucketEncryption{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Mutation_SetOwnershipControls) EqualVT(thatIface isMutation_Operation) bool {
+	that, ok := thatIface.(*Mutation_SetOwnershipControls)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetOwnershipControls, that.SetOwnershipControls; p != q {
+		if p == nil {
+			p = &SetOwnershipControls{}
+		}
+		if q == nil {
+			q = &SetOwnershipControls{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Outcome) EqualVT(that *Outcome) bool {
 	if this == that {
 		return true
@@ -1297,6 +1440,23 @@ func (this *CreateBucket) EqualVT(that *CreateBucket) bool {
 	}
 	if this.Bucket != that.Bucket {
 		return false
+	}
+	if len(this.Tags) != len(that.Tags) {
+		return false
+	}
+	for i, vx := range this.Tags {
+		vy := that.Tags[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &BucketTag{}
+			}
+			if q == nil {
+				q = &BucketTag{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2280,6 +2440,90 @@ func (m *Mutation_SetLifecycle) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Mutation_SetBucketTags) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Mutation_SetBucketTags) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetBucketTags != nil {
+		size, err := m.SetBucketTags.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Mutation_SetPublicAccessBlock) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Mutation_SetPublicAccessBlock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetPublicAccessBlock != nil {
+		size, err := m.SetPublicAccessBlock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Mutation_SetBucketEncryption) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Mutation_SetBucketEncryption) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetBucketEncryption != nil {
+		size, err := m.SetBucketEncryption.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x9a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Mutation_SetOwnershipControls) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Mutation_SetOwnershipControls) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetOwnershipControls != nil {
+		size, err := m.SetOwnershipControls.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Outcome) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2426,6 +2670,20 @@ func (m *CreateBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Tags) > 0 {
+		for iNdEx := len(m.Tags) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Tags[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xc
+			i--
+			dAtA[i] = 0x8a
+		}
 	}
 	if len(m.Bucket) > 0 {
 		i -= len(m.Bucket)
@@ -3761,6 +4019,54 @@ func (m *Mutation_SetLifecycle) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Mutation_SetBucketTags) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetBucketTags != nil {
+		l = m.SetBucketTags.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Mutation_SetPublicAccessBlock) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetPublicAccessBlock != nil {
+		l = m.SetPublicAccessBlock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Mutation_SetBucketEncryption) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetBucketEncryption != nil {
+		l = m.SetBucketEncryption.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Mutation_SetOwnershipControls) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetOwnershipControls != nil {
+		l = m.SetOwnershipControls.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Outcome) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3821,6 +4127,12 @@ func (m *CreateBucket) SizeVT() (n int) {
 	l = len(m.Bucket)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Tags) > 0 {
+		for _, e := range m.Tags {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5213,6 +5525,170 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SourceVersionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 193:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetBucketTags", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Mutation_SetBucketTags); ok {
+				if err := oneof.SetBucketTags.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SetBucketTags{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Mutation_SetBucketTags{SetBucketTags: v}
+			}
+			iNdEx = postIndex
+		case 194:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetPublicAccessBlock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Mutation_SetPublicAccessBlock); ok {
+				if err := oneof.SetPublicAccessBlock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SetPublicAccessBlock{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Mutation_SetPublicAccessBlock{SetPublicAccessBlock: v}
+			}
+			iNdEx = postIndex
+		case 195:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetBucketEncryption", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Mutation_SetBucketEncryption); ok {
+				if err := oneof.SetBucketEncryption.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SetBucketEncryption{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Mutation_SetBucketEncryption{SetBucketEncryption: v}
+			}
+			iNdEx = postIndex
+		case 196:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetOwnershipControls", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Mutation_SetOwnershipControls); ok {
+				if err := oneof.SetOwnershipControls.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SetOwnershipControls{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Mutation_SetOwnershipControls{SetOwnershipControls: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5639,6 +6115,40 @@ func (m *CreateBucket) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Bucket = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 193:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tags", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tags = append(m.Tags, &BucketTag{})
+			if err := m.Tags[len(m.Tags)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

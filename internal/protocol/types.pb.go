@@ -75,6 +75,8 @@ const (
 	Code_VERSION_IS_DELETE_MARKER Code = 36
 	// A DeleteVersion has if_unversioned, and the bucket has versioning.
 	Code_BUCKET_VERSIONED Code = 37
+	// The bucket's PublicAccessBlock forbids the policy.
+	Code_PUBLIC_ACCESS_BLOCKED Code = 193
 	// Fetch the current data key and encrypt again. The call had no effect.
 	Code_STALE_DATA_KEY Code = 50
 	// The cluster lacks the root key of some ciphertext. That ciphertext is not damaged.
@@ -135,6 +137,7 @@ var (
 		35:  "VERSION_NOT_FOUND",
 		36:  "VERSION_IS_DELETE_MARKER",
 		37:  "BUCKET_VERSIONED",
+		193: "PUBLIC_ACCESS_BLOCKED",
 		50:  "STALE_DATA_KEY",
 		51:  "ROOT_KEY_MISSING",
 		60:  "FEED_NOT_FOUND",
@@ -183,6 +186,7 @@ var (
 		"VERSION_NOT_FOUND":        35,
 		"VERSION_IS_DELETE_MARKER": 36,
 		"BUCKET_VERSIONED":         37,
+		"PUBLIC_ACCESS_BLOCKED":    193,
 		"STALE_DATA_KEY":           50,
 		"ROOT_KEY_MISSING":         51,
 		"FEED_NOT_FOUND":           60,
@@ -1587,8 +1591,14 @@ type Bucket struct {
 	Versioning Versioning   `protobuf:"varint,6,opt,name=versioning,proto3,enum=zalstore.v1.Versioning" json:"versioning,omitempty"`
 	// The settings revision that created the bucket, or 0 if the cluster had no cell list (R32).
 	CreationRevision uint64 `protobuf:"varint,140,opt,name=creation_revision,json=creationRevision,proto3" json:"creation_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In ascending order of key.
+	Tags              []*BucketTag       `protobuf:"bytes,193,rep,name=tags,proto3" json:"tags,omitempty"`
+	PublicAccessBlock *PublicAccessBlock `protobuf:"bytes,194,opt,name=public_access_block,json=publicAccessBlock,proto3" json:"public_access_block,omitempty"`
+	Encryption        *BucketEncryption  `protobuf:"bytes,195,opt,name=encryption,proto3" json:"encryption,omitempty"`
+	// Gateways report no ownership controls instead of BucketOwnerEnforced, which still holds.
+	LacksOwnershipControls bool `protobuf:"varint,196,opt,name=lacks_ownership_controls,json=lacksOwnershipControls,proto3" json:"lacks_ownership_controls,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -1668,6 +1678,34 @@ func (x *Bucket) GetCreationRevision() uint64 {
 		return x.CreationRevision
 	}
 	return 0
+}
+
+func (x *Bucket) GetTags() []*BucketTag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *Bucket) GetPublicAccessBlock() *PublicAccessBlock {
+	if x != nil {
+		return x.PublicAccessBlock
+	}
+	return nil
+}
+
+func (x *Bucket) GetEncryption() *BucketEncryption {
+	if x != nil {
+		return x.Encryption
+	}
+	return nil
+}
+
+func (x *Bucket) GetLacksOwnershipControls() bool {
+	if x != nil {
+		return x.LacksOwnershipControls
+	}
+	return false
 }
 
 // BucketUsage describes the objects of a bucket, without their replicas and without open uploads.
@@ -2639,7 +2677,7 @@ var File_internal_protocol_types_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_types_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/types.proto\x12\vzalstore.v1\"\xa6\x01\n" +
+	"\x1dinternal/protocol/types.proto\x12\vzalstore.v1\x1a)internal/protocol/bucket_attributes.proto\"\xa6\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\x11deadline_log_time\x18\x02 \x01(\x03R\x0fdeadlineLogTime\x122\n" +
@@ -2748,7 +2786,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x0fchanged_unix_ms\x18\x16 \x01(\x03R\rchangedUnixMs\x12\x1a\n" +
 	"\brevision\x18\x17 \x01(\x06R\brevision\x12/\n" +
 	"\x14absent_since_unix_ms\x18\x1a \x01(\x03R\x11absentSinceUnixMs\x12$\n" +
-	"\x0ehidden_unix_ms\x18\x1b \x03(\x03R\fhiddenUnixMsJ\x04\b\x18\x10\x19J\x04\b\x19\x10\x1a\"\xbd\x02\n" +
+	"\x0ehidden_unix_ms\x18\x1b \x03(\x03R\fhiddenUnixMsJ\x04\b\x18\x10\x19J\x04\b\x19\x10\x1a\"\xb6\x04\n" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12-\n" +
@@ -2758,7 +2796,13 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\n" +
 	"versioning\x18\x06 \x01(\x0e2\x17.zalstore.v1.VersioningR\n" +
 	"versioning\x12,\n" +
-	"\x11creation_revision\x18\x8c\x01 \x01(\x04R\x10creationRevision\"\xe9\x01\n" +
+	"\x11creation_revision\x18\x8c\x01 \x01(\x04R\x10creationRevision\x12+\n" +
+	"\x04tags\x18\xc1\x01 \x03(\v2\x16.zalstore.v1.BucketTagR\x04tags\x12O\n" +
+	"\x13public_access_block\x18\xc2\x01 \x01(\v2\x1e.zalstore.v1.PublicAccessBlockR\x11publicAccessBlock\x12>\n" +
+	"\n" +
+	"encryption\x18\xc3\x01 \x01(\v2\x1d.zalstore.v1.BucketEncryptionR\n" +
+	"encryption\x129\n" +
+	"\x18lacks_ownership_controls\x18\xc4\x01 \x01(\bR\x16lacksOwnershipControls\"\xe9\x01\n" +
 	"\vBucketUsage\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1b\n" +
@@ -2844,7 +2888,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"free_bytes\x18\x02 \x01(\x04R\tfreeBytes\x12\x1f\n" +
 	"\vinode_count\x18\x03 \x01(\x04R\n" +
 	"inodeCount\x12(\n" +
-	"\x10free_inode_count\x18\x04 \x01(\x04R\x0efreeInodeCount*\x9f\a\n" +
+	"\x10free_inode_count\x18\x04 \x01(\x04R\x0efreeInodeCount*\xbb\a\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bINTERNAL\x10\x01\x12\x14\n" +
@@ -2885,7 +2929,8 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"NOT_PUBLIC\x10\"\x12\x15\n" +
 	"\x11VERSION_NOT_FOUND\x10#\x12\x1c\n" +
 	"\x18VERSION_IS_DELETE_MARKER\x10$\x12\x14\n" +
-	"\x10BUCKET_VERSIONED\x10%\x12\x12\n" +
+	"\x10BUCKET_VERSIONED\x10%\x12\x1a\n" +
+	"\x15PUBLIC_ACCESS_BLOCKED\x10\xc1\x01\x12\x12\n" +
 	"\x0eSTALE_DATA_KEY\x102\x12\x14\n" +
 	"\x10ROOT_KEY_MISSING\x103\x12\x12\n" +
 	"\x0eFEED_NOT_FOUND\x10<\x12\x12\n" +
@@ -2959,6 +3004,9 @@ var file_internal_protocol_types_proto_goTypes = []any{
 	(*SharedChunks)(nil),      // 28: zalstore.v1.SharedChunks
 	(*RepairSettings)(nil),    // 29: zalstore.v1.RepairSettings
 	(*FileSystemUsage)(nil),   // 30: zalstore.v1.FileSystemUsage
+	(*BucketTag)(nil),         // 31: zalstore.v1.BucketTag
+	(*PublicAccessBlock)(nil), // 32: zalstore.v1.PublicAccessBlock
+	(*BucketEncryption)(nil),  // 33: zalstore.v1.BucketEncryption
 }
 var file_internal_protocol_types_proto_depIdxs = []int32{
 	6,  // 0: zalstore.v1.Owner.fragment:type_name -> zalstore.v1.Fragment
@@ -2972,18 +3020,21 @@ var file_internal_protocol_types_proto_depIdxs = []int32{
 	20, // 8: zalstore.v1.Bucket.policy:type_name -> zalstore.v1.BucketPolicy
 	19, // 9: zalstore.v1.Bucket.usage:type_name -> zalstore.v1.BucketUsage
 	1,  // 10: zalstore.v1.Bucket.versioning:type_name -> zalstore.v1.Versioning
-	15, // 11: zalstore.v1.Upload.headers:type_name -> zalstore.v1.Header
-	14, // 12: zalstore.v1.Upload.condition:type_name -> zalstore.v1.Condition
-	16, // 13: zalstore.v1.Part.digests:type_name -> zalstore.v1.Digests
-	23, // 14: zalstore.v1.AccessKey.grants:type_name -> zalstore.v1.Grant
-	2,  // 15: zalstore.v1.Volume.state:type_name -> zalstore.v1.VolumeState
-	3,  // 16: zalstore.v1.Volume.mark_state:type_name -> zalstore.v1.MarkState
-	27, // 17: zalstore.v1.Volume.location:type_name -> zalstore.v1.DirectoryLocation
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	31, // 11: zalstore.v1.Bucket.tags:type_name -> zalstore.v1.BucketTag
+	32, // 12: zalstore.v1.Bucket.public_access_block:type_name -> zalstore.v1.PublicAccessBlock
+	33, // 13: zalstore.v1.Bucket.encryption:type_name -> zalstore.v1.BucketEncryption
+	15, // 14: zalstore.v1.Upload.headers:type_name -> zalstore.v1.Header
+	14, // 15: zalstore.v1.Upload.condition:type_name -> zalstore.v1.Condition
+	16, // 16: zalstore.v1.Part.digests:type_name -> zalstore.v1.Digests
+	23, // 17: zalstore.v1.AccessKey.grants:type_name -> zalstore.v1.Grant
+	2,  // 18: zalstore.v1.Volume.state:type_name -> zalstore.v1.VolumeState
+	3,  // 19: zalstore.v1.Volume.mark_state:type_name -> zalstore.v1.MarkState
+	27, // 20: zalstore.v1.Volume.location:type_name -> zalstore.v1.DirectoryLocation
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_types_proto_init() }
@@ -2991,6 +3042,7 @@ func file_internal_protocol_types_proto_init() {
 	if File_internal_protocol_types_proto != nil {
 		return
 	}
+	file_internal_protocol_bucket_attributes_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -19,7 +19,7 @@ func (m *Machine) createBucket(creation *protocol.CreateBucket) *protocol.Outcom
 	if len(m.buckets.byName) >= maxBucketCount {
 		return newRefusal(protocol.Code_INVALID_ARGUMENT, "cluster has reached the limit of %d buckets", maxBucketCount)
 	}
-	description := &protocol.Bucket{Name: name, CreatedUnixMs: m.unixMillis}
+	description := &protocol.Bucket{Name: name, CreatedUnixMs: m.unixMillis, Tags: creation.Tags}
 	if m.cells.HasCellList() {
 		description.CreationRevision = m.cells.SettingsRevision + 1
 	}
@@ -88,40 +88,6 @@ func (m *Machine) abortWritesToBucket(bucketName string) {
 	}
 }
 
-func (m *Machine) setBucketCORS(change *protocol.SetBucketCORS) *protocol.Outcome {
-	b := m.buckets.byName[change.Bucket]
-	if b == nil {
-		return NewBucketNotFound(change.Bucket)
-	}
-	b.Description.CorsConfiguration = change.CorsConfiguration
-	m.batch.setRecord(schema.MakeBucketKey(change.Bucket), b.Bucket)
-	return &protocol.Outcome{}
-}
-
-func (m *Machine) setBucketPolicy(change *protocol.SetBucketPolicy) *protocol.Outcome {
-	b := m.buckets.byName[change.Bucket]
-	if b == nil {
-		return NewBucketNotFound(change.Bucket)
-	}
-	b.Description.Policy = change.Policy
-	m.batch.setRecord(schema.MakeBucketKey(change.Bucket), b.Bucket)
-	return &protocol.Outcome{}
-}
-
 func validateBucketCreation(creation *protocol.CreateBucket) error {
-	return protocol.ValidateBucketName(creation.Bucket)
-}
-
-func validateCORSChange(change *protocol.SetBucketCORS) error {
-	return validateRange("size of the CORS configuration", len(change.CorsConfiguration), 0, maxCORSBytes)
-}
-
-func validatePolicyChange(change *protocol.SetBucketPolicy) error {
-	prefixBytes := 0
-	for _, prefix := range change.Policy.GetPublicPrefixes() {
-		prefixBytes += len(prefix) + 1 // The addition bounds the number of empty prefixes.
-	}
-	return cmp.Or(
-		validateRange("size of the policy", len(change.Policy.GetDocument()), 0, protocol.MaxPolicyBytes),
-		validateRange("size of the public prefixes", prefixBytes, 0, protocol.MaxPolicyBytes))
+	return cmp.Or(protocol.ValidateBucketName(creation.Bucket), validateBucketTags(creation.Tags))
 }

@@ -193,6 +193,22 @@ var commandTable = []*operation{
 		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.SetBucketCORS](SettingBucket),
 		apply: (*Machine).setBucketCORS, validate: validateCORSChange,
 	}),
+	defineMutation((*protocol.Mutation).GetSetBucketTags, rule[*protocol.SetBucketTags]{
+		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.SetBucketTags](SettingBucket),
+		minVersion: protocol.ClusterVersion3, apply: (*Machine).setBucketTags, validate: validateBucketTagChange,
+	}),
+	defineMutation((*protocol.Mutation).GetSetPublicAccessBlock, rule[*protocol.SetPublicAccessBlock]{
+		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.SetPublicAccessBlock](SettingBucket),
+		minVersion: protocol.ClusterVersion3, apply: (*Machine).setPublicAccessBlock,
+	}),
+	defineMutation((*protocol.Mutation).GetSetBucketEncryption, rule[*protocol.SetBucketEncryption]{
+		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.SetBucketEncryption](SettingBucket),
+		minVersion: protocol.ClusterVersion3, apply: (*Machine).setBucketEncryption,
+	}),
+	defineMutation((*protocol.Mutation).GetSetOwnershipControls, rule[*protocol.SetOwnershipControls]{
+		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.SetOwnershipControls](SettingBucket),
+		minVersion: protocol.ClusterVersion3, apply: (*Machine).setOwnershipControls,
+	}),
 	defineMutation((*protocol.Mutation).GetSetBucketPolicy, rule[*protocol.SetBucketPolicy]{
 		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.SetBucketPolicy](SettingBucket),
 		minVersion: protocol.ClusterVersion1, apply: (*Machine).setBucketPolicy, validate: validatePolicyChange,
