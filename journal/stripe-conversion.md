@@ -39,13 +39,12 @@ Because an update of the library could change the parity, a process checks golde
 The fault simulation passed 59 seeds with five shapes. Tests on real processes then found two bugs that it and the model had missed:
 
 - **A backup freed the last copy.** After the loss of more than m fragments, the former replicas were intact, and the next backup dropped them. The model allowed that, because it is beyond the fault bound.
-  The leader now skips a stripe whose margin is below 2.
+  The leader now skips a stripe whose margin is below 2, and [has the fragments read](bugs/former-replicas-ignored.md) to find that out.
 - **Recovery called an upload incomplete** after drains had moved its completion record and 4 to 7 of 11 fragments. It proved the upload by that record, and read only the moved fragments. The tests had used 3+2, in which
   one of the two sets always suffices. It now adds the fragments that the version names.
 
 These remain:
 
-- Reads, repair and `fsck` ignore former replicas. A stripe that has lost more than m fragments is reported as lost even while they exist.
 - Expiry is paced by versions, and not by the names that each releases. A striped version releases up to 5 times as many.
 - With stripes, the count of under-replicated chunks is an upper bound.
 - No conversion has run on several machines.

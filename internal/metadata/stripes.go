@@ -10,15 +10,10 @@ func (s *Store) GetStripeCounts() *protocol.StripeCounts {
 	return s.getStateRow().Stripes
 }
 
-// describeFormerReplicas adds those of chunk, if it has any, to fields.
+// describeFormerReplicas adds the log index of the conversion to fields, if chunk has former replicas.
 func describeFormerReplicas(fields dumpedFields, chunk *schema.ChunkRow) dumpedFields {
-	var replicas []protocol.JSONMessage
-	for _, name := range chunk.ListFormerReplicas() {
-		replica := &protocol.Replica{VolumeId: name.VolumeID, TransactionId: name.TransactionID}
-		replicas = append(replicas, protocol.JSONMessage{Message: replica})
-	}
-	if len(replicas) > 0 {
-		fields["former_replicas"], fields["conversion_index"] = replicas, chunk.GetConversionIndex()
+	if index := chunk.GetConversionIndex(); index != 0 {
+		fields["conversion_index"] = index
 	}
 	return fields
 }

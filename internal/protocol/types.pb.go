@@ -660,8 +660,10 @@ type Stripe struct {
 	FragmentChecksums []uint32 `protobuf:"fixed32,3,rep,packed,name=fragment_checksums,json=fragmentChecksums,proto3" json:"fragment_checksums,omitempty"`
 	// As in Fragment.
 	WriteTransactionId TransactionID `protobuf:"fixed64,4,opt,name=write_transaction_id,json=writeTransactionId,proto3" json:"write_transaction_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The replicas that the row keeps until a backup. They are read only if the fragments do not give the chunk.
+	FormerReplicas []*Replica `protobuf:"bytes,185,rep,name=former_replicas,json=formerReplicas,proto3" json:"former_replicas,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Stripe) Reset() {
@@ -720,6 +722,13 @@ func (x *Stripe) GetWriteTransactionId() TransactionID {
 		return x.WriteTransactionId
 	}
 	return 0
+}
+
+func (x *Stripe) GetFormerReplicas() []*Replica {
+	if x != nil {
+		return x.FormerReplicas
+	}
+	return nil
 }
 
 // StripeCounts describes the chunks that are stored as stripes.
@@ -2702,13 +2711,14 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"data_count\x18\x04 \x01(\rR\tdataCount\x12!\n" +
 	"\fparity_count\x18\x05 \x01(\rR\vparityCount\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\rR\x05index\x12\"\n" +
-	"\rroot_key_hash\x18\a \x01(\x06R\vrootKeyHash\"\xab\x01\n" +
+	"\rroot_key_hash\x18\a \x01(\x06R\vrootKeyHash\"\xeb\x01\n" +
 	"\x06Stripe\x12\x1d\n" +
 	"\n" +
 	"data_count\x18\x01 \x01(\rR\tdataCount\x12!\n" +
 	"\fparity_count\x18\x02 \x01(\rR\vparityCount\x12-\n" +
 	"\x12fragment_checksums\x18\x03 \x03(\aR\x11fragmentChecksums\x120\n" +
-	"\x14write_transaction_id\x18\x04 \x01(\x06R\x12writeTransactionId\"\x9b\x01\n" +
+	"\x14write_transaction_id\x18\x04 \x01(\x06R\x12writeTransactionId\x12>\n" +
+	"\x0fformer_replicas\x18\xb9\x01 \x03(\v2\x14.zalstore.v1.ReplicaR\x0eformerReplicas\"\x9b\x01\n" +
 	"\fStripeCounts\x12/\n" +
 	"\x06shapes\x18\x01 \x03(\v2\x17.zalstore.v1.ShapeCountR\x06shapes\x12,\n" +
 	"\x12former_chunk_count\x18\x02 \x01(\x04R\x10formerChunkCount\x12,\n" +
@@ -3010,31 +3020,32 @@ var file_internal_protocol_types_proto_goTypes = []any{
 }
 var file_internal_protocol_types_proto_depIdxs = []int32{
 	6,  // 0: zalstore.v1.Owner.fragment:type_name -> zalstore.v1.Fragment
-	9,  // 1: zalstore.v1.StripeCounts.shapes:type_name -> zalstore.v1.ShapeCount
-	5,  // 2: zalstore.v1.OwnedReplica.owner:type_name -> zalstore.v1.Owner
-	10, // 3: zalstore.v1.Chunk.replicas:type_name -> zalstore.v1.Replica
-	5,  // 4: zalstore.v1.Chunk.owner:type_name -> zalstore.v1.Owner
-	7,  // 5: zalstore.v1.Chunk.stripe:type_name -> zalstore.v1.Stripe
-	16, // 6: zalstore.v1.Object.digests:type_name -> zalstore.v1.Digests
-	15, // 7: zalstore.v1.Object.headers:type_name -> zalstore.v1.Header
-	20, // 8: zalstore.v1.Bucket.policy:type_name -> zalstore.v1.BucketPolicy
-	19, // 9: zalstore.v1.Bucket.usage:type_name -> zalstore.v1.BucketUsage
-	1,  // 10: zalstore.v1.Bucket.versioning:type_name -> zalstore.v1.Versioning
-	31, // 11: zalstore.v1.Bucket.tags:type_name -> zalstore.v1.BucketTag
-	32, // 12: zalstore.v1.Bucket.public_access_block:type_name -> zalstore.v1.PublicAccessBlock
-	33, // 13: zalstore.v1.Bucket.encryption:type_name -> zalstore.v1.BucketEncryption
-	15, // 14: zalstore.v1.Upload.headers:type_name -> zalstore.v1.Header
-	14, // 15: zalstore.v1.Upload.condition:type_name -> zalstore.v1.Condition
-	16, // 16: zalstore.v1.Part.digests:type_name -> zalstore.v1.Digests
-	23, // 17: zalstore.v1.AccessKey.grants:type_name -> zalstore.v1.Grant
-	2,  // 18: zalstore.v1.Volume.state:type_name -> zalstore.v1.VolumeState
-	3,  // 19: zalstore.v1.Volume.mark_state:type_name -> zalstore.v1.MarkState
-	27, // 20: zalstore.v1.Volume.location:type_name -> zalstore.v1.DirectoryLocation
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	10, // 1: zalstore.v1.Stripe.former_replicas:type_name -> zalstore.v1.Replica
+	9,  // 2: zalstore.v1.StripeCounts.shapes:type_name -> zalstore.v1.ShapeCount
+	5,  // 3: zalstore.v1.OwnedReplica.owner:type_name -> zalstore.v1.Owner
+	10, // 4: zalstore.v1.Chunk.replicas:type_name -> zalstore.v1.Replica
+	5,  // 5: zalstore.v1.Chunk.owner:type_name -> zalstore.v1.Owner
+	7,  // 6: zalstore.v1.Chunk.stripe:type_name -> zalstore.v1.Stripe
+	16, // 7: zalstore.v1.Object.digests:type_name -> zalstore.v1.Digests
+	15, // 8: zalstore.v1.Object.headers:type_name -> zalstore.v1.Header
+	20, // 9: zalstore.v1.Bucket.policy:type_name -> zalstore.v1.BucketPolicy
+	19, // 10: zalstore.v1.Bucket.usage:type_name -> zalstore.v1.BucketUsage
+	1,  // 11: zalstore.v1.Bucket.versioning:type_name -> zalstore.v1.Versioning
+	31, // 12: zalstore.v1.Bucket.tags:type_name -> zalstore.v1.BucketTag
+	32, // 13: zalstore.v1.Bucket.public_access_block:type_name -> zalstore.v1.PublicAccessBlock
+	33, // 14: zalstore.v1.Bucket.encryption:type_name -> zalstore.v1.BucketEncryption
+	15, // 15: zalstore.v1.Upload.headers:type_name -> zalstore.v1.Header
+	14, // 16: zalstore.v1.Upload.condition:type_name -> zalstore.v1.Condition
+	16, // 17: zalstore.v1.Part.digests:type_name -> zalstore.v1.Digests
+	23, // 18: zalstore.v1.AccessKey.grants:type_name -> zalstore.v1.Grant
+	2,  // 19: zalstore.v1.Volume.state:type_name -> zalstore.v1.VolumeState
+	3,  // 20: zalstore.v1.Volume.mark_state:type_name -> zalstore.v1.MarkState
+	27, // 21: zalstore.v1.Volume.location:type_name -> zalstore.v1.DirectoryLocation
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_types_proto_init() }

@@ -105,6 +105,13 @@ func (m *Stripe) CloneVT() *Stripe {
 		copy(tmpContainer, rhs)
 		r.FragmentChecksums = tmpContainer
 	}
+	if rhs := m.FormerReplicas; rhs != nil {
+		tmpContainer := make([]*Replica, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.FormerReplicas = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -806,6 +813,23 @@ func (this *Stripe) EqualVT(that *Stripe) bool {
 	}
 	if this.WriteTransactionId != that.WriteTransactionId {
 		return false
+	}
+	if len(this.FormerReplicas) != len(that.FormerReplicas) {
+		return false
+	}
+	for i, vx := range this.FormerReplicas {
+		vy := that.FormerReplicas[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Replica{}
+			}
+			if q == nil {
+				q = &Replica{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1907,6 +1931,20 @@ func (m *Stripe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FormerReplicas) > 0 {
+		for iNdEx := len(m.FormerReplicas) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FormerReplicas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xca
+		}
 	}
 	if m.WriteTransactionId != 0 {
 		i -= 8
@@ -3839,6 +3877,12 @@ func (m *Stripe) SizeVT() (n int) {
 	if m.WriteTransactionId != 0 {
 		n += 9
 	}
+	if len(m.FormerReplicas) > 0 {
+		for _, e := range m.FormerReplicas {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5191,6 +5235,40 @@ func (m *Stripe) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WriteTransactionId = TransactionID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 185:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerReplicas", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerReplicas = append(m.FormerReplicas, &Replica{})
+			if err := m.FormerReplicas[len(m.FormerReplicas)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

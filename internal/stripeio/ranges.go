@@ -53,7 +53,8 @@ func (s *Stripe) planRange(start, end, shardBytes int) (pieces []piece, tablePie
 func (s *Stripe) readOverlappedShards(ctx context.Context, start, end int) *buffer.Buffer {
 	shardBytes := getCode(s.Chunk.Stripe).ComputeShardBytes(int(s.Chunk.Size))
 	pieces, tablePieceIndex := s.planRange(start, end, shardBytes)
-	if slices.ContainsFunc(pieces, func(p piece) bool { return s.getHealth(p.fragmentIndex).IsSuspected() }) {
+	isSuspected := func(p piece) bool { return s.getHealth(s.Chunk.Replicas[p.fragmentIndex]).IsSuspected() }
+	if slices.ContainsFunc(pieces, isSuspected) {
 		return nil
 	}
 	replies, err := s.readPieces(ctx, pieces, len(pieces), true)

@@ -30,7 +30,7 @@ type reply = retry.Reply[*protocol.ReadResponse]
 // Stripe is one read of a chunk that is stored as a stripe. Only Chunk and FindPeer are required.
 type Stripe struct {
 	Chunk *protocol.Chunk
-	// FindPeer locates the volume of a fragment.
+	// FindPeer locates the volume of a fragment or of a former replica.
 	FindPeer func(protocol.VolumeID) (rpc.Peer, protocol.ClusterID, error)
 	// Order lists the indexes of the fragments that may be read, best first. By default, the data fragments come first.
 	Order []int
@@ -76,7 +76,8 @@ func ValidateChunk(chunk *protocol.Chunk) error {
 	return nil
 }
 
-// ReadChunk returns the whole content of the chunk, which the caller releases, and its table.
+// ReadChunk returns the whole content of the chunk, which the caller releases, and its table. If the fragments do not
+// give the chunk, it reads a former replica.
 func (s *Stripe) ReadChunk(ctx context.Context) (*buffer.Buffer, protocol.BlockChecksums, error) {
 	if err := ValidateChunk(s.Chunk); err != nil {
 		return nil, nil, err
@@ -89,6 +90,15 @@ func (s *Stripe) ReadChunk(ctx context.Context) (*buffer.Buffer, protocol.BlockC
 		}
 		defer s.Memory.Release(weight)
 	}
+	content, table, err := s.decodeFragments(ctx)
+	if err == nil || ctx.Err() != nil || len(s.Chunk.Stripe.FormerReplicas) == 0 {
+		return content, table, err
+	}
+	return s.readFormerReplica(ctx, err)
+}
+
+func (s *Stripe) decodeFragments(ctx context.Context) (*buffer.Buffer, protocol.BlockChecksums, error) {
+	layout := s.Chunk.GetLayout()
 	content, table, firstErr := s.decodeFrom(ctx, layout.CountRequired())
 	if !errors.Is(firstErr, ErrUndecodable) {
 		return content, table, firstErr
@@ -168,6 +178,9 @@ func (s *Stripe) listUndamaged() []int {
 func (s *Stripe) useFragments(
 	ctx context.Context, indexes []int, requiredCount int, use func(fragments [][]byte) error,
 ) error {
+	if len(indexes) == 0 {
+		return errors.New("no fragment is available")
+	}
 	pieces, fragmentBytes := make([]piece, len(indexes)), ComputeFragmentBytes(s.Chunk)
 	for pieceIndex, index := range indexes {
 		pieces[pieceIndex] = piece{index, 0, fragmentBytes}
@@ -193,22 +206,16 @@ func releasePayloads(replies []reply) {
 // readPieces returns a reply for each of pieces. requiredCount of them have a verified payload.
 func (s *Stripe) readPieces(ctx context.Context, pieces []piece, requiredCount int, hasFallback bool) ([]reply, error) {
 	call := retry.GatherCall[*protocol.ReadResponse]{RequiredCount: requiredCount, HasFallback: hasFallback}
-	call.Targets, call.IsPermanent = make([]*retry.Health, len(pieces)), protocol.IsDamage
+	call.Targets = make([]*retry.Health, len(pieces))
 	for index, p := range pieces {
-		call.Targets[index] = s.getHealth(p.fragmentIndex)
+		call.Targets[index] = s.getHealth(s.Chunk.Replicas[p.fragmentIndex])
 	}
 	call.Start = func(index int, callback func(*protocol.ReadResponse, *buffer.Buffer, error)) rpc.Call {
-		return s.startRead(pieces[index], callback)
+		p := pieces[index]
+		return s.startRead(s.Chunk.Replicas[p.fragmentIndex], p.start, p.end, callback)
 	}
 	call.Verify = func(r reply) error { return s.checkReply(pieces[r.TargetIndex], r) }
-	call.TransferTime = backgroundHedgeDelay
-	call.Timeout = protocol.BaseReadTimeout + time.Duration(s.Chunk.Size)*time.Second/protocol.MinTransferBytesPerSecond
-	if s.Configure != nil {
-		s.Configure(&call.HedgedCall)
-	}
-	if s.Hedger == nil {
-		s.Hedger = new(retry.Hedger)
-	}
+	s.configureCall(&call.HedgedCall)
 	replies := make([]reply, len(pieces))
 	err := call.Run(ctx, s.Hedger, replies)
 	if err == nil {
@@ -222,34 +229,53 @@ func (s *Stripe) readPieces(ctx context.Context, pieces []piece, requiredCount i
 	return nil, err
 }
 
-func (s *Stripe) getHealth(fragmentIndex int) *retry.Health {
+// configureCall sets the timeouts of call, and s.Hedger if that is nil.
+func (s *Stripe) configureCall(call *Call) {
+	call.IsPermanent, call.TransferTime = protocol.IsDamage, backgroundHedgeDelay
+	call.Timeout = protocol.BaseReadTimeout + time.Duration(s.Chunk.Size)*time.Second/protocol.MinTransferBytesPerSecond
+	if s.Configure != nil {
+		s.Configure(call)
+	}
+	if s.Hedger == nil {
+		s.Hedger = new(retry.Hedger)
+	}
+}
+
+func (s *Stripe) getHealth(name *protocol.Replica) *retry.Health {
 	if s.GetHealth == nil {
 		return retry.NewHealth(backgroundHedgeDelay, func(done func(error)) { done(nil) })
 	}
-	return s.GetHealth(s.Chunk.Replicas[fragmentIndex].VolumeId)
+	return s.GetHealth(name.VolumeId)
 }
 
-func (s *Stripe) startRead(p piece, callback func(*protocol.ReadResponse, *buffer.Buffer, error)) rpc.Call {
-	name := s.Chunk.Replicas[p.fragmentIndex]
+// startRead reads the whole blocks of name from the offset start to end.
+func (s *Stripe) startRead(
+	name *protocol.Replica, start, end int, callback func(*protocol.ReadResponse, *buffer.Buffer, error),
+) rpc.Call {
 	peer, clusterID, err := s.FindPeer(name.VolumeId)
 	if err != nil {
 		callback(nil, nil, err)
 		return rpc.Call{}
 	}
-	return protocol.MethodRead.Start(peer.WithReplySize(p.end-p.start), &protocol.ReadRequest{
+	return protocol.MethodRead.Start(peer.WithReplySize(end-start), &protocol.ReadRequest{
 		ClusterId: clusterID, VolumeId: name.VolumeId, TransactionId: name.TransactionId,
-		FirstBlock: uint32(p.start / protocol.BlockBytes), BlockCount: uint32(protocol.CountBlocks(p.end - p.start)),
+		FirstBlock: uint32(start / protocol.BlockBytes), BlockCount: uint32(protocol.CountBlocks(end - start)),
 		AcceptsFragment: true, IsUncached: s.isUncached,
 	}, nil, callback)
 }
 
+func checkReplySize(r reply, expectedBytes int) error {
+	if r.Err == nil && r.Payload.Len() != expectedBytes {
+		return protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "read returned %d bytes, expected %d",
+			r.Payload.Len(), expectedBytes)
+	}
+	return r.Err
+}
+
 // checkReply verifies against the row's checksum of the fragment. Before its commit, a stripe has only the footers.
 func (s *Stripe) checkReply(p piece, r reply) error {
-	err := r.Err
-	if err == nil && r.Payload.Len() != p.end-p.start {
-		err = protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "read returned %d bytes, expected %d",
-			r.Payload.Len(), p.end-p.start)
-	} else if err == nil {
+	err := checkReplySize(r, p.end-p.start)
+	if err == nil {
 		table := r.Response.BlockChecksums
 		checksum := protocol.ComputeCRC32C(table)
 		if checksums := s.Chunk.Stripe.FragmentChecksums; len(checksums) > 0 {

@@ -86,7 +86,7 @@ func (v *volume) copyFromStripe(ctx context.Context, request *protocol.CopyReque
 	return fragment, nil
 }
 
-// openStripe returns a read of chunk that tries sources in their order, and no other fragment.
+// openStripe returns a read of chunk that tries sources in their order, and no other fragment or former replica.
 func (v *volume) openStripe(
 	clusterID protocol.ClusterID, chunk *protocol.Chunk, sources []*protocol.CopySource,
 ) (*stripeio.Stripe, error) {
@@ -95,14 +95,21 @@ func (v *volume) openStripe(
 	}
 	stripe, addresses := &stripeio.Stripe{Chunk: chunk, Order: []int{}}, map[protocol.VolumeID]string{}
 	for _, source := range sources {
+		addresses[source.GetReplica().GetVolumeId()] = source.Address
+		if slices.ContainsFunc(chunk.Stripe.FormerReplicas, source.GetReplica().EqualVT) {
+			continue
+		}
 		index := slices.IndexFunc(chunk.Replicas, source.GetReplica().EqualVT)
 		if index < 0 || slices.Contains(stripe.Order, index) {
 			return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 				"source on volume %d is repeated, or is no fragment of the stripe", source.GetReplica().GetVolumeId())
 		}
-		stripe.Order, addresses[source.Replica.VolumeId] = append(stripe.Order, index), source.Address
+		stripe.Order = append(stripe.Order, index)
 	}
 	stripe.FindPeer = func(id protocol.VolumeID) (rpc.Peer, protocol.ClusterID, error) {
+		if addresses[id] == "" {
+			return rpc.Peer{}, 0, protocol.Errorf(protocol.Code_UNAVAILABLE, "volume %d is not a source", id)
+		}
 		return v.rpcClient.GetPeer(addresses[id]), clusterID, nil
 	}
 	return stripe, nil

@@ -62,7 +62,7 @@
 #define IS_IN_DOUBT(r) ((r) >= FIRST_FRAGMENT && txns[TXN_OF(r)].phase >= PREPARED)
 
 /* Goals. */
-mtype = { replicas_freed, fragment_rebuilt, copied_replica_held, deleted_while_held }
+mtype = { lost_stripe_rebuilt, replicas_freed, fragment_rebuilt, copied_replica_held, deleted_while_held }
 
 /* sources holds the row's names at Prepare. The last three fields describe a copy. */
 typedef Txn { byte phase, write_id; int sources; bool has_old_leader, is_fragment; byte replaced, index }
@@ -70,7 +70,7 @@ typedef Backup { bool exists, is_stripe; byte write_id; int names }
 
 /* The row. write_id is 0 if it is absent. names and former_names are sets of records. */
 byte write_id, name_at[WIDTH];
-bool is_stripe, is_conversion_backed_up;
+bool is_stripe, is_conversion_backed_up, is_drop_proposed;
 int names, former_names;
 
 byte bytes[RECORDS];
@@ -78,7 +78,7 @@ int published, grace_queue;
 Txn txns[4];
 Backup recorded, unrecorded;
 /* These exist only for the properties. replaced_names holds the records that a copy has replaced. */
-byte latest_write_id;
+byte latest_write_id, losses_at_check;
 int replaced_names;
 byte overwrite_count, election_count, bad_write_count, loss_count, backup_count;
 
@@ -112,6 +112,7 @@ inline release_row() {
   grace_queue = grace_queue | former_names;
 #endif
   write_id = 0; latest_write_id = 0; is_stripe = false; is_conversion_backed_up = false; names = 0; former_names = 0;
+  is_drop_proposed = false; losses_at_check = 0;
   for (i : 0 .. WIDTH - 1) { name_at[i] = 0 };
   /* No property reads these once the object is gone. */
   clear_backup(recorded); clear_backup(unrecorded); replaced_names = 0
@@ -261,6 +262,8 @@ inline stage_fragment(t, result) {
 
 inline stage_copy(t, result) {
   count_intact(txns[t].sources);
+  WHEN(txns[t].is_fragment && txns[t].write_id == write_id && count < DATA_COUNT,
+    count_intact(former_names); WHEN(count > 0, count = DATA_COUNT; GOAL(lost_stripe_rebuilt, true)));
   WHEN(count >= (txns[t].is_fragment -> DATA_COUNT : 1),
     bytes[RECORD_OF_COPY(t)] = result; WHEN(result != INTACT, bad_write_count++))
 }
@@ -313,6 +316,23 @@ inline elect_leader(discarded_mask) {
   STEP(txns[t].phase == PREPARED && bytes[RECORD_OF_COPY(t)] != UNWRITTEN, apply_copy(t)) \
   STEP(txns[t].phase == PREPARED, decide(t))
 
+/* The leader has the fragments read. A damage report may be missing, so the variant knows of no loss. */
+inline check_fragments() {
+#ifdef DROP_TRUSTS_DAMAGE_REPORTS
+  count = WIDTH;
+#else
+  count_intact(names);
+#endif
+  WHEN(count >= DATA_COUNT + 2, is_drop_proposed = true; losses_at_check = loss_count)
+}
+
+/* The drop may apply after any delay. Only over m further losses may leave the stripe unreadable by then. */
+inline drop_former_replicas() {
+  count_intact(names);
+  REQUIRE(last_copy_is_kept, count >= DATA_COUNT || loss_count - losses_at_check > WIDTH - DATA_COUNT);
+  grace_queue = grace_queue | former_names; former_names = 0; is_drop_proposed = false; losses_at_check = 0
+}
+
 #define RECORD_STEPS(r) \
   STEP(IS_ON_DISK(r), resolve(r)) \
   STEP((grace_queue & (BIT(r + 1) - 1)) == BIT(r), grace_queue = grace_queue & ~BIT(r); free_record(r)) \
@@ -345,14 +365,15 @@ init {
     STEP(MAY_ELECT, elect_leader(1))
     STEP(MAY_ELECT, elect_leader(2))
     STEP(MAY_ELECT, elect_leader(3))
-    /* A backup takes its checkpoint, RecordBackup applies, and DropFormerReplicas does. */
+    /* A backup takes its checkpoint, RecordBackup applies, the fragments are checked, and the drop applies. */
     STEP(!unrecorded.exists && backup_count < BACKUPS,
       backup_count++; unrecorded.exists = true;
       unrecorded.is_stripe = is_stripe; unrecorded.write_id = write_id; unrecorded.names = names)
     STEP(unrecorded.exists,
       is_conversion_backed_up = CONTAINS_CONVERSION; recorded.write_id = unrecorded.write_id;
       recorded.names = unrecorded.names; unrecorded.exists = false; clear_backup(unrecorded))
-    STEP(is_conversion_backed_up && former_names != 0, grace_queue = grace_queue | former_names; former_names = 0)
+    STEP(is_conversion_backed_up && former_names != 0 && !is_drop_proposed, check_fragments())
+    STEP(is_drop_proposed, drop_former_replicas())
     fi;
     d_step { check_state(); skip }
   }

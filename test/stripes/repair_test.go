@@ -21,6 +21,7 @@ func TestReadsSurviveParityCountVolumesAndNoMore(t *testing.T) {
 	runWithVolumes(t, 12, 12, func(t *testing.T, f *fixture) {
 		f.putPhotos(1)
 		f.convert(1)
+		f.freeReplicas()
 		nodes := f.listFragmentNodes("photo-0")
 		nodes[0].Kill()
 		f.Cluster.Fabric.Isolate(nodes[1].Name)

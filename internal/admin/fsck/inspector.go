@@ -125,13 +125,18 @@ func (i *inspector) newReports(ctx context.Context, entries []*protocol.Inventor
 		}
 		report := &ObjectReport{entry: entry, Chunks: make([]ChunkReport, 0, len(entry.Chunks))}
 		for _, chunk := range listEntryChunks(entry) {
-			replicas, err := i.newReplicaReports(ctx, entry.Owner, chunk)
+			replicas, err := i.newReplicaReports(ctx, entry.Owner, chunk, chunk.Replicas, chunk.EstimateShardBytes())
 			if err != nil {
 				return nil, err
 			}
 			described := ChunkReport{Size: chunk.Size, Replicas: replicas, layout: chunk.GetLayout(), chunk: chunk}
 			if chunk.Stripe != nil {
 				described.Stripe = described.layout.String()
+				described.uncheckedFormerReplicas, err = i.newReplicaReports(
+					ctx, entry.Owner, chunk, chunk.Stripe.FormerReplicas, chunk.Size)
+				if err != nil {
+					return nil, err
+				}
 			}
 			if chunk != entry.CompletionRecord {
 				report.Chunks = append(report.Chunks, described)
@@ -144,24 +149,24 @@ func (i *inspector) newReports(ctx context.Context, entries []*protocol.Inventor
 	return reports, nil
 }
 
-// newReplicaReports describes chunk, which belongs to the entry of owner.
+// newReplicaReports describes names, which have sizeBytes each and store chunk. That belongs to the entry of owner.
 func (i *inspector) newReplicaReports(
-	ctx context.Context, owner *protocol.Owner, chunk *protocol.Chunk,
+	ctx context.Context, owner *protocol.Owner, chunk *protocol.Chunk, names []*protocol.Replica, sizeBytes uint32,
 ) ([]*ReplicaReport, error) {
 	if row := chunk.Owner; row != nil {
 		owner = &protocol.Owner{
 			Bucket: owner.Bucket, Key: owner.Key, UploadId: row.UploadId, PartId: row.PartId, ChunkIndex: row.ChunkIndex,
 		}
 	}
-	reports := make([]*ReplicaReport, len(chunk.Replicas))
-	for index, replica := range chunk.Replicas {
+	reports := make([]*ReplicaReport, len(names))
+	for index, replica := range names {
 		volume, err := i.getVolume(ctx, replica.VolumeId)
 		if err != nil {
 			return nil, err
 		}
 		reports[index] = &ReplicaReport{
 			VolumeID: volume.ID, VolumeName: volume.Name, Address: volume.Address, FailureDomain: volume.FailureDomain,
-			volume: volume, transactionID: replica.TransactionId, owner: owner, size: chunk.EstimateShardBytes(),
+			volume: volume, transactionID: replica.TransactionId, owner: owner, size: sizeBytes,
 		}
 	}
 	return reports, nil
@@ -173,6 +178,7 @@ func (i *inspector) checkReplicas(ctx context.Context, reports []*ObjectReport) 
 	// An index also calls a replica damaged whose last read failed, so only a new read proves a loss.
 	appearsLost := func(chunk ChunkReport) bool { return chunk.getAvailability() == AvailabilityLost }
 	checkGroups(ctx, groupReplicasByVolume(reports, appearsLost), true)
+	checkFormerReplicas(ctx, reports)
 	if i.isDeep {
 		verifyStripes(ctx, reports)
 	}

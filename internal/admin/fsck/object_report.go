@@ -92,12 +92,16 @@ type ChunkReport struct {
 	// StripeError says why a deep check has not confirmed that intact fragments are the encoding of the chunk.
 	StripeError string           `json:"stripe_error,omitempty"`
 	Replicas    []*ReplicaReport `json:"replicas"`
+	// FormerReplicas is set only for a stripe that has some, and fewer intact fragments than a read needs.
+	FormerReplicas []*ReplicaReport `json:"former_replicas,omitempty"`
 	// SharedDomain names a failure domain that holds several of the replicas or too many fragments, in a cluster of 3 or
 	// more domains.
 	SharedDomain string `json:"shared_domain,omitempty"`
 
 	layout protocol.Layout
 	chunk  *protocol.Chunk
+	// uncheckedFormerReplicas becomes FormerReplicas if the fragments do not suffice.
+	uncheckedFormerReplicas []*ReplicaReport
 }
 
 // ReplicaReport describes one replica of a chunk.
@@ -137,9 +141,19 @@ func (r *ObjectReport) listContentChunks() []ChunkReport {
 	return r.Chunks
 }
 
+// getAvailability returns the better of the availabilities of Replicas and FormerReplicas.
 func (c ChunkReport) getAvailability() Availability {
+	availability := computeAvailability(c.layout, c.Replicas)
+	if former := computeAvailability(protocol.PutLayout, c.FormerReplicas); former == AvailabilityReadable ||
+		availability == AvailabilityLost {
+		return former
+	}
+	return availability
+}
+
+func computeAvailability(layout protocol.Layout, shards []*ReplicaReport) Availability {
 	var intactCount, unreachableCount int
-	for _, replica := range c.Replicas {
+	for _, replica := range shards {
 		switch replica.Health {
 		case HealthOK:
 			intactCount++
@@ -149,9 +163,9 @@ func (c ChunkReport) getAvailability() Availability {
 		}
 	}
 	switch {
-	case c.layout.ComputeMargin(intactCount).IsReadable():
+	case layout.ComputeMargin(intactCount).IsReadable():
 		return AvailabilityReadable
-	case c.layout.ComputeMargin(intactCount + unreachableCount).IsReadable():
+	case layout.ComputeMargin(intactCount + unreachableCount).IsReadable():
 		return AvailabilityUnreachable
 	default:
 		return AvailabilityLost
@@ -242,8 +256,10 @@ func (r *ObjectReport) addDescription() {
 	for _, header := range object.Headers {
 		r.Headers[header.Name] = header.Value
 	}
-	for _, replica := range r.listReplicas() {
-		replica.Transaction = protocol.FormatTransactionID(replica.transactionID)
+	for _, chunk := range r.listChunks() {
+		for _, replica := range slices.Concat(chunk.Replicas, chunk.FormerReplicas) {
+			replica.Transaction = protocol.FormatTransactionID(replica.transactionID)
+		}
 	}
 }
 
@@ -287,8 +303,12 @@ func (r *ObjectReport) WriteText(table io.Writer) {
 		fmt.Fprintln(table, "\nCHUNK\tBYTES\tVOLUME\tADDRESS\tDOMAIN\tTRANSACTION\tHEALTH")
 	}
 	for index, chunk := range r.listChunks() {
-		for _, replica := range chunk.Replicas {
-			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", r.formatChunkIndex(index), chunk.Size,
+		for shardIndex, replica := range slices.Concat(chunk.Replicas, chunk.FormerReplicas) {
+			label := r.formatChunkIndex(index)
+			if shardIndex >= len(chunk.Replicas) {
+				label += " (former replica)"
+			}
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", label, chunk.Size,
 				replica.VolumeName, replica.Address, replica.FailureDomain, replica.Transaction, replica.Health)
 		}
 	}

@@ -147,6 +147,8 @@ func (r *Result) addChunkProblems(report *ObjectReport, chunkIndex int) {
 			report.formatChunkIndex(chunkIndex), intactCount, chunk.layout.CountShards(), chunk.getShardNoun()),
 	}
 	switch availability := report.getChunkAvailability(chunk); {
+	case availability == AvailabilityReadable && len(chunk.FormerReplicas) > 0:
+		problem.Detail += ", and is read from a former replica"
 	case availability == AvailabilityReadable:
 	case owner.IsCompletionRecord():
 		problem.Detail += "; it is no content, and completing or aborting the upload frees it"

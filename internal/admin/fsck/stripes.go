@@ -22,6 +22,22 @@ func (c ChunkReport) getShardNoun() string {
 	return "replicas"
 }
 
+// checkFormerReplicas sets ChunkReport.FormerReplicas for those stripes of reports whose fragments are not readable.
+func checkFormerReplicas(ctx context.Context, reports []*ObjectReport) {
+	replicasByVolume := map[*volumeHandle][]*ReplicaReport{}
+	for _, report := range reports {
+		for index := range report.Chunks {
+			if chunk := &report.Chunks[index]; !chunk.IsReadable() {
+				chunk.FormerReplicas = chunk.uncheckedFormerReplicas
+				for _, replica := range chunk.FormerReplicas {
+					replicasByVolume[replica.volume] = append(replicasByVolume[replica.volume], replica)
+				}
+			}
+		}
+	}
+	checkGroups(ctx, replicasByVolume, true)
+}
+
 // verifyStripes sets ChunkReport.StripeError for those stripes of reports whose fragments are all intact.
 func verifyStripes(ctx context.Context, reports []*ObjectReport) {
 	var group errgroup.Group
@@ -68,7 +84,7 @@ func (r *ObjectReport) FindSingleChunk(fragment *protocol.Fragment) *ChunkReport
 	return &r.Chunks[0]
 }
 
-// IsReadable reports whether enough replicas or fragments of the chunk are intact.
+// IsReadable reports whether enough fragments, a replica or a former replica of the chunk are intact.
 func (c *ChunkReport) IsReadable() bool {
 	return c.getAvailability() == AvailabilityReadable
 }

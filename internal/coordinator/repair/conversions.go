@@ -49,13 +49,18 @@ func (m *Manager) IsSuspected(volume *liveness.Volume) bool {
 
 // ListSources returns the readable replicas of chunk in random order.
 func ListSources(volumes *liveness.Snapshot, chunk *protocol.Chunk) []*protocol.CopySource {
-	return listSources(volumes, chunk, nil)
+	return listSources(volumes, chunk.Replicas, nil)
 }
 
 // AdmitConversion waits until the rates of the volumes of job, and that of the leader, allow it.
 func (m *Manager) AdmitConversion(ctx context.Context, job txn.Conversion) error {
+	return m.waitForThrottle(ctx, func(ctx context.Context, t *throttle) error { return t.admitConversion(ctx, job) })
+}
+
+// waitForThrottle calls wait with the current throttle, and again whenever a change of the rate has interrupted it.
+func (m *Manager) waitForThrottle(ctx context.Context, wait func(context.Context, *throttle) error) error {
 	for {
-		if current := m.sharedThrottle.Load(); current != nil && current.admitConversion(ctx, job) == nil {
+		if current := m.sharedThrottle.Load(); current != nil && current.runWait(ctx, wait) == nil {
 			return nil
 		}
 		if !async.Sleep(ctx, pollInterval) {
@@ -64,10 +69,14 @@ func (m *Manager) AdmitConversion(ctx context.Context, job txn.Conversion) error
 	}
 }
 
-func (t *sharedThrottle) admitConversion(ctx context.Context, job txn.Conversion) error {
+func (t *sharedThrottle) runWait(ctx context.Context, wait func(context.Context, *throttle) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
+	return wait(ctx, t.throttle)
+}
+
+func (t *throttle) admitConversion(ctx context.Context, job txn.Conversion) error {
 	slowdown, shardBytes := t.getVolumeSlowdown(), job.Layout.EstimateShardBytes(job.Chunk.Size)
 	waitForTransfer := func(senderID, receiverID protocol.VolumeID, byteCount uint32) error {
 		costBytes := int(slowdown * float64(max(byteCount, minCopyCostBytes)))

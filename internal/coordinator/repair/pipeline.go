@@ -132,16 +132,17 @@ func (p *pipeline) startTask(ctx context.Context, task chunkTask) {
 		return
 	}
 	for _, step := range task.moves {
-		sources := listSources(task.volumes, task.chunk, step.replica)
+		sources := listSources(task.volumes, task.chunk.Replicas, step.replica)
 		margin, isPlainCopy := task.chunk.GetLayout().ComputeMargin(len(sources)), canCopyFragment(task, step)
+		formerSources := listFormerSources(task.volumes, task.chunk)
 		if isPlainCopy {
 			sources = slices.Concat(sources[len(sources)-1:], sources[:len(sources)-1])
-		} else if !margin.IsReadable() {
+		} else if !margin.IsReadable() && len(formerSources) == 0 {
 			p.finishTask(task, fmt.Errorf("%s live among the volumes %v", describeMissingSources(task.chunk),
 				listVolumeIDs(task.chunk)))
 			return
 		}
-		task.suspicionScope = scopeAllCopies
+		sources, task.suspicionScope = append(sources, formerSources...), scopeAllCopies
 		if margin.IsCritical() {
 			task.suspicionScope = scopeSingleSourceCopies
 		}

@@ -202,12 +202,14 @@ func selectByRank(
 	return selected[0]
 }
 
-// listSources returns the readable replicas of chunk in random order, which spreads the reads. replaced, which may be
-// nil, comes last: it is damaged, or its volume would have to send every copy of a drain.
-func listSources(volumes *liveness.Snapshot, chunk *protocol.Chunk, replaced *protocol.Replica) []*protocol.CopySource {
+// listSources returns those of replicas that are readable in random order, which spreads the reads. replaced, which may
+// be nil, comes last: it is damaged, or its volume would have to send every copy of a drain.
+func listSources(
+	volumes *liveness.Snapshot, replicas []*protocol.Replica, replaced *protocol.Replica,
+) []*protocol.CopySource {
 	var sources, lastSources []*protocol.CopySource
-	for _, index := range rand.Perm(len(chunk.Replicas)) {
-		replica := chunk.Replicas[index]
+	for _, index := range rand.Perm(len(replicas)) {
+		replica := replicas[index]
 		volume := volumes.GetVolume(replica.VolumeId)
 		if !volume.IsServing {
 			continue

@@ -65,7 +65,7 @@ func TestOwnVolumeIsAvoidedOnlyIfThatCostsNoFailureDomain(t *testing.T) {
 func TestReplacedReplicaIsTheLastSource(t *testing.T) {
 	chunk := newChunk(1, 2, 3)
 	for range 20 {
-		sources := listSources(livenesstest.ParseSnapshot("a b:down c"), chunk, chunk.Replicas[0])
+		sources := listSources(livenesstest.ParseSnapshot("a b:down c"), chunk.Replicas, chunk.Replicas[0])
 		require.Len(t, sources, 2)
 		require.Equal(t, []string{"volume-3", "volume-1"}, []string{sources[0].Address, sources[1].Address})
 	}

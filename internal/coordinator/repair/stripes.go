@@ -21,11 +21,17 @@ func canCopyFragment(task chunkTask, step move) bool {
 		(step.isMissing == nil || !step.isMissing(volume))
 }
 
+// listFormerSources returns the former replicas of chunk on serving volumes. A copy reads one only if the fragments do
+// not give the chunk.
+func listFormerSources(volumes *liveness.Snapshot, chunk *protocol.Chunk) []*protocol.CopySource {
+	return listSources(volumes, chunk.Stripe.GetFormerReplicas(), nil)
+}
+
 func describeMissingSources(chunk *protocol.Chunk) string {
 	if chunk.Stripe == nil {
 		return "no source is"
 	}
-	return fmt.Sprintf("fewer than %d fragments are", chunk.Stripe.DataCount)
+	return fmt.Sprintf("no former replica and fewer than %d fragments are", chunk.Stripe.DataCount)
 }
 
 // canReduceStripeMargin reports whether some stripe may have at most margin without the volumes ids.

@@ -80,7 +80,7 @@ func (c *copier) findUnreachableWork() copyWork {
 func (c *copier) runUnreachablePass(ctx context.Context, getWork func() *copyWork) (repeatsAtOnce bool) {
 	c.runScanPass(ctx, secondCopyReason, selectVolumesOf(getWork),
 		func(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *protocol.Chunk) []move {
-			reachable := slices.DeleteFunc(listSources(volumes, chunk, nil), func(source *protocol.CopySource) bool {
+			reachable := slices.DeleteFunc(listSources(volumes, chunk.Replicas, nil), func(source *protocol.CopySource) bool {
 				return c.isLongUnreachable(source.Replica.VolumeId)
 			})
 			if margin := chunk.GetLayout().ComputeMargin(len(reachable)); !margin.IsReadable() || !margin.IsCritical() {

@@ -1,6 +1,6 @@
 // Package transition is the leader's side of converting chunks to stripes (R29). It converts what the scans of the
-// lifecycle rules find, and frees the former replicas once a backup contains their conversion. It decides nothing that
-// matters for safety: Apply checks each commit and each drop.
+// lifecycle rules find, and frees the former replicas once a backup contains their conversion. Apply checks each
+// commit, and that a backup contains each dropped row. This package checks that the stripe of such a row is intact.
 package transition
 
 import (
@@ -59,7 +59,7 @@ type Manager struct {
 	// pauseReason is nil unless a conversion has been waiting since the last one began.
 	pauseReason                                 atomic.Pointer[error]
 	convertedCount, convertedBytes, failedCount atomic.Uint64
-	// droppedBackupIndex is the last backup index for which every former replica has been dropped.
+	// droppedBackupIndex is the last backup index for which a scan for former replicas has ended.
 	droppedBackupIndex atomic.Uint64
 }
 

@@ -131,7 +131,6 @@ func (c *ChunkRow) decodeStripeField(value []byte) bool {
 	return d.err == nil && len(d.remaining) == 0
 }
 
-// toStripeMessage omits the former replicas, which no reader uses.
 func (c *ChunkRow) toStripeMessage() *protocol.Chunk {
 	var storage struct {
 		chunk      protocol.Chunk
@@ -154,5 +153,9 @@ func (c *ChunkRow) toStripeMessage() *protocol.Chunk {
 	stripe.FragmentChecksums, stripe.WriteTransactionId = storage.checksums[:layout.CountShards()], c.WriteID
 	chunk.Size, chunk.Checksum, chunk.Stripe = c.Size, c.Checksum, stripe
 	chunk.Replicas = storage.pointers[:layout.CountShards()]
+	for _, name := range c.ListFormerReplicas() {
+		stripe.FormerReplicas = append(stripe.FormerReplicas,
+			&protocol.Replica{VolumeId: name.VolumeID, TransactionId: name.TransactionID})
+	}
 	return chunk
 }
