@@ -433,6 +433,14 @@ func TestEmptiedFirstCellDoesNotAnswerForTheOthers(t *testing.T) {
 		for _, node := range slices.Concat(emptied.Coordinators, emptied.Volumes) {
 			node.FS = disktest.New()
 		}
+		// The cluster forms only while no other cell reaches its coordinators.
+		for _, other := range cells.Cells[1:] {
+			for _, source := range other.Coordinators {
+				for _, target := range emptied.Coordinators {
+					cells.Fabric.Block(source.Name, target.Name)
+				}
+			}
+		}
 		require.NoError(t, emptied.RestartNodes())
 
 		for _, store := range []*fixture{running, running.connect(client.Config{OtherCells: listOtherCells(cells)})} {

@@ -36,6 +36,9 @@ type Config struct {
 	// ClusterID, unless empty, is an ID as 'zalstore status' prints it. The client then uses only that cluster or a
 	// restore of it, even if Coordinators leads to another one with the same secret.
 	ClusterID string
+	// DeploymentID, unless empty, is the deployment_id of cluster.json. Without a ClusterID, the client then refuses
+	// coordinators that were started with another one.
+	DeploymentID string
 	// OtherCells lets the client start while the cell of Coordinators is down. It otherwise discovers all cells.
 	OtherCells []CellConfig
 	// Secret is the content of the cluster's secret file, from [NewSecret] or [ReadConfig].
@@ -83,7 +86,7 @@ type Dialer interface {
 	Dial(ctx context.Context, address string) (net.Conn, error)
 }
 
-// ReadConfig returns the coordinators, the cluster ID and the secret that the cluster.json at manifestPath names.
+// ReadConfig returns the coordinators, the IDs and the secret that the cluster.json at manifestPath names.
 func ReadConfig(manifestPath string) (Config, error) {
 	cluster, err := manifest.Read(manifestPath)
 	if err != nil {
@@ -97,7 +100,10 @@ func ReadConfig(manifestPath string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
-	config := Config{Coordinators: cluster.Coordinators, ClusterID: cluster.ClusterID, Secret: NewSecret(secret.Encode())}
+	config := Config{
+		Coordinators: cluster.Coordinators, ClusterID: cluster.ClusterID, DeploymentID: cluster.DeploymentID,
+		Secret: NewSecret(secret.Encode()),
+	}
 	for _, cell := range cluster.ListOtherCells() {
 		config.OtherCells = append(config.OtherCells, CellConfig(cell))
 	}
@@ -122,6 +128,7 @@ func (c *Config) validate() error {
 // listSeeds returns the cell of c.Coordinators, followed by c.OtherCells.
 func (c *Config) listSeeds() ([]routing.Seed, error) {
 	first, err := routing.ParseSeed(0, c.Coordinators, c.ClusterID)
+	first.DeploymentID = c.DeploymentID
 	seeds := []routing.Seed{first}
 	for _, cell := range c.OtherCells {
 		seed, cellErr := routing.ParseSeed(cell.Number, cell.Coordinators, cell.ClusterID)

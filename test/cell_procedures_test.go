@@ -11,6 +11,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/admin/fsck"
 	"github.com/zalvora/zalstore/internal/admin/recovery"
+	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 
@@ -28,7 +29,15 @@ func TestCellIsRestoredFromBeforeAMove(t *testing.T) {
 	requireFailure(t, cluster.Run("volume", "drain", "1"), exitUsage, "--cell")
 	requireFailure(t, cluster.Run("fsck", "--cell", "7"), exitUsage, "cell 7 does not exist")
 	require.Contains(t, cluster.MustRun("volume", "list", "--cell", "1"), "cell-1-volume-1")
-	cluster.MustRun("cell", "add", "1", cluster.ManifestPath, "--backup-dir", directory, "--yes")
+	// The file is as 'zalstore init' writes it.
+	initialPath := filepath.Join(t.TempDir(), manifest.FileName)
+	require.NoError(t, manifest.Write(initialPath,
+		&manifest.Manifest{Coordinators: cluster.Manifest.Coordinators, SecretFile: cluster.Manifest.SecretFile}))
+	cluster.MustRun("cell", "add", "1", cluster.ManifestPath, "--cluster", initialPath, "--backup-dir", directory, "--yes")
+	updated, err := manifest.Read(initialPath)
+	require.NoError(t, err)
+	require.Equal(t, cluster.Manifest.ClusterID, updated.ClusterID)
+	require.Equal(t, cluster.Manifest.Cells, updated.Cells)
 	require.Len(t, listBackups(t, directory, 0), 1)
 
 	// Cell 0 gives half of its slots away, and drops them. Its backup still calls them its own.
@@ -79,6 +88,6 @@ func TestCellIsRestoredFromBeforeAMove(t *testing.T) {
 	output := cluster.MustRun("backup", "--dir", directory, "--keep", "1")
 	require.Equal(t, 2, strings.Count(output, "is verified"))
 	require.Len(t, listBackups(t, directory, 1), 1)
-	_, err := os.Stat(arguments[1])
+	_, err = os.Stat(arguments[1])
 	require.NoError(t, err, "a backup of the replaced cluster was removed")
 }

@@ -30,7 +30,8 @@ func newCellAddCommand(cluster *clusterFlags) *cobra.Command {
 		Short: "Make a running, empty cluster a further cell",
 		Long: `Make the cluster that MANIFEST describes the cell NUMBER, from 1 to 63. It must have
 no bucket, and the same secrets and root key. It owns no slot until 'zalstore cell
-move'. Requests continue meanwhile. Repeat the command if it is interrupted.`,
+move'. Requests continue meanwhile. Repeat the command if it is interrupted.
+It writes all cells and their cluster IDs to the --cluster file.`,
 		Example: `  zalstore cell add 1 cell-1/cluster.json --backup-dir /mnt/backups`,
 		Args:    expectArguments(2, 2),
 	}
@@ -42,6 +43,7 @@ move'. Requests continue meanwhile. Repeat the command if it is interrupted.`,
 		if err != nil {
 			return err
 		}
+		var manifestAdvice string
 		err = cluster.withReconcileConfig(func(ctx context.Context, config reconcile.Config) error {
 			preview := fmt.Sprintf(additionPreview, strings.Join(added.Coordinators, ","), added.Number, directory.Path)
 			if err := confirmation.ConfirmPreview(ctx, added, preview); err != nil {
@@ -50,8 +52,17 @@ move'. Requests continue meanwhile. Repeat the command if it is interrupted.`,
 			if err := directory.Prepare(); err != nil {
 				return err
 			}
-			_, err := reconcile.AddCell(ctx, config, added)
-			return err
+			list, err := reconcile.AddCell(ctx, config, added)
+			if err != nil {
+				return err
+			}
+			manifestAdvice = fmt.Sprintf("%s now names every cell. Copy it to the gateways, the clients and the\n"+
+				"coordinators that have the earlier one.", cluster.getManifestPath())
+			if err := cluster.writeCellList(list, append(config.Cells, added)); err != nil {
+				manifestAdvice = fmt.Sprintf("The manifest was not updated: %v.\n"+
+					`Add the cell to "cells" in every cluster.json, with the "cluster_id" of each cell.`, err)
+			}
+			return nil
 		})(command, nil)
 		if err != nil {
 			return err
@@ -66,8 +77,7 @@ move'. Requests continue meanwhile. Repeat the command if it is interrupted.`,
 				for _, summary := range summaries {
 					fmt.Fprintln(text, formatBackupSummary(summary))
 				}
-				fmt.Fprintf(text, "Added cell %d. Add it to \"cells\" in every cluster.json, and run 'zalstore cell move'.\n",
-					added.Number)
+				fmt.Fprintf(text, "Added cell %d.\n%s Then run 'zalstore cell move'.\n", added.Number, manifestAdvice)
 			})
 		})(command, nil)
 	}

@@ -38,14 +38,19 @@ func addClusterFlags(command *cobra.Command) *clusterFlags {
 	return &f
 }
 
+func (f *clusterFlags) getManifestPath() string {
+	return cmp.Or(f.manifestPath, filepath.Join(defaultDevDirectory, manifest.FileName))
+}
+
 // loadManifest returns the selected manifest with the overriding flags applied. The default manifest is read only
 // if no coordinators are given, so that its secret is never offered to another cluster.
 func (f *clusterFlags) loadManifest() (*manifest.Manifest, error) {
 	if len(f.coordinators) > 0 && (f.manifestPath == "" || f.secretFile != "") {
-		clusterID, err := f.readOverriddenPin()
-		return &manifest.Manifest{Coordinators: f.coordinators, SecretFile: f.secretFile, ClusterID: clusterID}, err
+		pins, err := f.readOverriddenPins()
+		pins.Coordinators, pins.SecretFile = f.coordinators, f.secretFile
+		return &pins, err
 	}
-	cluster, err := manifest.Read(cmp.Or(f.manifestPath, filepath.Join(defaultDevDirectory, manifest.FileName)))
+	cluster, err := manifest.Read(f.getManifestPath())
 	if f.manifestPath == "" && errors.Is(err, fs.ErrNotExist) {
 		return nil, newUsageError("no cluster selected: pass --cluster, set ZALSTORE_CLUSTER or run 'zalstore dev' in " +
 			"this directory")
@@ -60,19 +65,19 @@ func (f *clusterFlags) loadManifest() (*manifest.Manifest, error) {
 	return cluster, nil
 }
 
-// readOverriddenPin returns the cluster_id of a manifest whose other fields the flags replace, so it may be absent.
-func (f *clusterFlags) readOverriddenPin() (string, error) {
+// readOverriddenPins returns the IDs of a manifest whose other fields the flags replace, so it may be absent.
+func (f *clusterFlags) readOverriddenPins() (manifest.Manifest, error) {
 	if f.manifestPath == "" {
-		return "", nil
+		return manifest.Manifest{}, nil
 	}
 	cluster, err := manifest.Read(f.manifestPath)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return "", nil
+		return manifest.Manifest{}, nil
 	case err != nil:
-		return "", err
+		return manifest.Manifest{}, err
 	}
-	return cluster.ClusterID, nil
+	return manifest.Manifest{ClusterID: cluster.ClusterID, DeploymentID: cluster.DeploymentID}, nil
 }
 
 // clusterAccess is what a process needs to call the nodes of a cluster.
@@ -81,6 +86,8 @@ type clusterAccess struct {
 	secret       rpc.Secret
 	// clusterID is 0 unless the manifest has one.
 	clusterID protocol.ClusterID
+	// deploymentID is empty unless the manifest has one.
+	deploymentID string
 	// otherCells holds the further cells that the manifest names.
 	otherCells []manifest.Cell
 }
@@ -88,6 +95,7 @@ type clusterAccess struct {
 // configureClient makes config connect to the cluster.
 func (a clusterAccess) configureClient(config client.Config) client.Config {
 	config.Coordinators, config.Secret = a.coordinators, client.NewSecret(a.secret.Encode())
+	config.DeploymentID = a.deploymentID
 	if a.clusterID != 0 {
 		config.ClusterID = protocol.FormatClusterID(a.clusterID)
 	}
@@ -103,12 +111,13 @@ func (a clusterAccess) configureClient(config client.Config) client.Config {
 func (a clusterAccess) newOperator(network rpc.Network) *operator.Client {
 	admin := operator.NewClient(network, a.coordinators)
 	admin.Router.PinCluster(a.clusterID)
+	admin.Router.PinDeployment(a.deploymentID)
 	return admin
 }
 
 // newCells returns an administrative client of all cells, which the caller must close.
 func (a clusterAccess) newCells(network rpc.Network) (*operator.Cells, error) {
-	seeds := []routing.Seed{{Addresses: a.coordinators, ClusterID: a.clusterID}}
+	seeds := []routing.Seed{{Addresses: a.coordinators, ClusterID: a.clusterID, DeploymentID: a.deploymentID}}
 	for _, cell := range a.otherCells {
 		seed, err := routing.ParseSeed(cell.Number, cell.Coordinators, cell.ClusterID)
 		if err != nil {
@@ -135,7 +144,9 @@ func (f *clusterFlags) loadAccess() (clusterAccess, error) {
 	if err != nil {
 		return clusterAccess{}, err
 	}
-	access := clusterAccess{coordinators: coordinators, otherCells: cluster.ListOtherCells()}
+	access := clusterAccess{
+		coordinators: coordinators, deploymentID: cluster.DeploymentID, otherCells: cluster.ListOtherCells(),
+	}
 	if cluster.ClusterID != "" {
 		if access.clusterID, err = protocol.ParseClusterID(cluster.ClusterID); err != nil {
 			return clusterAccess{}, newUsageError(`"cluster_id" of the --cluster file is %q, %w`, cluster.ClusterID, err)

@@ -74,6 +74,7 @@ leadership first. The status page is at / on --metrics-listen.`,
 			environment.monitor.HandleProtected("GET /{$}", statuspage.NewHandler(cells.ProbeFirstCell))
 			environment.monitor.HandleProtected("GET /targets", statuspage.NewTargetsHandler(
 				cells.GetFirstCell().GetReport, cells.FormatFirstCellNumber))
+			config.DeploymentID, config.ConfiguredClusterID = environment.deploymentID, environment.clusterID
 			config.Release = getVersion()
 			requestLogger, logWriter := node.log.startRequestLogger(environment)
 			defer logWriter.Close()

@@ -134,7 +134,7 @@ type Config struct {
 	OnLeadership func(term uint64, isLeader bool)
 	// OnLogRewritten is called after the repair of a log that another program has truncated. It may be nil.
 	OnLogRewritten func()
-	// GetVolumeClusterID returns a cluster ID that some volume has named, or 0. It may be nil.
+	// GetVolumeClusterID returns a cluster ID that a volume, another cell or the manifest has named, or 0. It may be nil.
 	GetVolumeClusterID func() protocol.ClusterID
 	// GetVolumeAddress returns the address at which a witness is called instead of the logged one, or "". It may be nil.
 	GetVolumeAddress func(protocol.VolumeID) string

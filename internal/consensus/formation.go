@@ -76,8 +76,8 @@ func (j *joiner) checkFormation(received reports) error {
 		volumeClusterID = max(volumeClusterID, report.VolumeClusterId)
 	}
 	if volumeClusterID != 0 {
-		return newRetryableError("every coordinator is empty, but a volume belongs to cluster %016x, so no new "+
-			"cluster is formed", volumeClusterID)
+		return newRetryableError("every coordinator is empty, but a volume, another cell or cluster.json names "+
+			"cluster %016x, so no new cluster is formed", volumeClusterID)
 	}
 	// An existing cluster can have any size, so this is checked only now.
 	if count := len(j.config.Peers); !slices.Contains([]int{1, 3, 5}, count) {

@@ -27,6 +27,10 @@ type Config struct {
 	AdvertiseAddress string
 	// Peers are the advertised addresses of the initial coordinators, this one included.
 	Peers []string
+	// DeploymentID, which may be empty, is only reported in views.
+	DeploymentID string
+	// ConfiguredClusterID, unless 0, is a cluster that has existed, so no new one is formed.
+	ConfiguredClusterID protocol.ClusterID
 	// FailureDomain, which may be empty, is only reported in the status and the metrics.
 	FailureDomain string
 	// RootKey becomes the root key of a new cluster. It defaults to a random one.
@@ -58,6 +62,8 @@ type Config struct {
 	getRestoredFileCount func() uint64
 	countRestoredFile    func()
 	diskSpace            *diskSpace
+	// checkIsListedCell is peercells.Announcements.CheckIsListedCell.
+	checkIsListedCell func() error
 	// Release is the version of the program, for the status.
 	Release string
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator/lease"
 	"github.com/zalvora/zalstore/internal/coordinator/links"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/coordinator/peercells"
 	"github.com/zalvora/zalstore/internal/coordinator/registry"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/coordinator/rollback"
@@ -65,6 +66,7 @@ type coordinator struct {
 	lastLeaderTerm atomic.Uint64
 	// volumeClusterID is a cluster ID that some volume's heartbeat named, or 0.
 	volumeClusterID atomic.Uint64
+	announcements   peercells.Announcements
 	// completionCheckCount is the number of completions whose chunk rows are being read.
 	completionCheckCount atomic.Int64
 	// unreadyReason is nil while the coordinator is ready.
@@ -103,6 +105,7 @@ func runComponents(ctx context.Context, config Config) (err error) {
 		liveness: liveness.NewTracker(config.Logger, config.VolumeLostTimeout),
 	}
 	defer c.client.Close()
+	c.config.checkIsListedCell = c.checkIsListedCell
 	c.unreadyReason.Store(new("the coordinator is starting"))
 	if err := c.openStore(); err != nil {
 		return fmt.Errorf("open metadata: %w", err)
@@ -172,7 +175,7 @@ func (c *coordinator) openNode(raftClient *rpc.Client) (err error) {
 		IsStateDamaged:     c.store.GetDamage() != nil,
 		OnLeadership:       c.changeLeadership,
 		OnLogRewritten:     c.config.countRestoredFile,
-		GetVolumeClusterID: func() protocol.ClusterID { return protocol.ClusterID(c.volumeClusterID.Load()) },
+		GetVolumeClusterID: c.getEarlierClusterID,
 		GetVolumeAddress: func(id protocol.VolumeID) string {
 			return registry.GetAnnouncedAddress(c.store, c.liveness, id)
 		},

@@ -79,7 +79,7 @@ func (c *coordinator) changeLeadership(term uint64, isLeader bool) {
 		leader.markIssuer.LogTermID, leader.markIssuer.LimitSilentVolumes, leader.markIssuer.EnrollFencedVolumes,
 		leader.markIssuer.ProbeFailingVolumes,
 		leader.links.Run, leader.runExpiry, leader.runLifecycleRules, leader.watchFullVoters, leader.runByteCounts,
-		leader.peers.Run, leader.moves.Run, leader.settings.Run,
+		leader.peers.Run, leader.peers.RunAnnouncements, leader.moves.Run, leader.settings.Run,
 	} {
 		c.goroutines.Go(func() { runTask(ctx) })
 	}

@@ -20,6 +20,7 @@ func (c *coordinator) registerMemberMethods() {
 			return registry.ProbeAddress(ctx, c.client, request)
 		})
 	handleFromMemory(c.server, protocol.MethodHeartbeat, c.recordHeartbeat)
+	handleFromMemory(c.server, protocol.MethodAnnounceCell, c.announcements.RecordAnnouncement)
 	handleFromMemory(c.server, protocol.MethodGetLease, c.lease.ServeReport)
 	handleFromMemory(c.server, protocol.MethodGetActivity, c.getActivity)
 	handleFromMemory(c.server, protocol.MethodGetVersionReport, c.oldCallers.getVersionReport)
@@ -104,6 +105,7 @@ func (c *coordinator) getView(_ context.Context, request *protocol.ViewRequest) 
 		view.Volumes, view.InitialCoordinatorAddresses = volumes.Routes, c.node.GetStatus().InitialMembers
 	}
 	view.PredecessorClusterIds, view.SlotTable = c.node.GetPredecessorIDs(), c.store.GetSlotTable()
+	view.DeploymentId = c.config.DeploymentID
 	cells := c.store.GetCellState()
 	view.CellList, view.ResumeRevision = cells.List, cells.ResumeRevision
 	view.IsCellSuspended, view.IsCellFenced = cells.IsSuspended, cells.IsFenced

@@ -6,11 +6,11 @@ import (
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-// checkIsServing refuses clients below protocol.MinServingClusterVersion (R18).
+// checkIsServing refuses clients below protocol.MinServingClusterVersion (R18), and in place of a cell (R33).
 func checkIsServing(config *Config, store *metadata.Store) error {
 	version := store.GetClusterVersion()
 	if version >= protocol.MinServingClusterVersion || config.ServesBeforeRaise {
-		return nil
+		return config.checkIsListedCell()
 	}
 	return protocol.Errorf(protocol.Code_RAISE_REQUIRED,
 		"the cluster has version %d, and serves clients only from version %d: run 'zalstore cluster-version raise'",

@@ -209,8 +209,10 @@ type View struct {
 	// As in CellState. Only GetView sets them.
 	IsCellSuspended bool `protobuf:"varint,143,opt,name=is_cell_suspended,json=isCellSuspended,proto3" json:"is_cell_suspended,omitempty"`
 	IsCellFenced    bool `protobuf:"varint,144,opt,name=is_cell_fenced,json=isCellFenced,proto3" json:"is_cell_fenced,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// That of the sender's cluster.json, or empty. Only GetView sets it.
+	DeploymentId  string `protobuf:"bytes,190,opt,name=deployment_id,json=deploymentId,proto3" json:"deployment_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
@@ -416,6 +418,13 @@ func (x *View) GetIsCellFenced() bool {
 		return x.IsCellFenced
 	}
 	return false
+}
+
+func (x *View) GetDeploymentId() string {
+	if x != nil {
+		return x.DeploymentId
+	}
+	return ""
 }
 
 // CoordinatorLatency holds a coordinator's mean durations in the last second, unfinished operations included (R22).
@@ -1651,7 +1660,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x05Empty\"]\n" +
 	"\vViewRequest\x12'\n" +
 	"\x0fvolumes_version\x18\x01 \x01(\x06R\x0evolumesVersion\x12%\n" +
-	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\xb7\b\n" +
+	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\xdd\b\n" +
 	"\x04View\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1681,7 +1690,8 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\tcell_list\x18\x8d\x01 \x01(\v2\x15.zalstore.v1.CellListR\bcellList\x12(\n" +
 	"\x0fresume_revision\x18\x8e\x01 \x01(\x04R\x0eresumeRevision\x12+\n" +
 	"\x11is_cell_suspended\x18\x8f\x01 \x01(\bR\x0fisCellSuspended\x12%\n" +
-	"\x0eis_cell_fenced\x18\x90\x01 \x01(\bR\fisCellFenced\"\xe4\x01\n" +
+	"\x0eis_cell_fenced\x18\x90\x01 \x01(\bR\fisCellFenced\x12$\n" +
+	"\rdeployment_id\x18\xbe\x01 \x01(\tR\fdeploymentId\"\xe4\x01\n" +
 	"\x12CoordinatorLatency\x12(\n" +
 	"\x10log_write_micros\x18\x01 \x01(\x03R\x0elogWriteMicros\x12!\n" +
 	"\fapply_micros\x18\x02 \x01(\x03R\vapplyMicros\x12*\n" +

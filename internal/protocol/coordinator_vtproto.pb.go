@@ -78,6 +78,7 @@ func (m *View) CloneVT() *View {
 	r.ResumeRevision = m.ResumeRevision
 	r.IsCellSuspended = m.IsCellSuspended
 	r.IsCellFenced = m.IsCellFenced
+	r.DeploymentId = m.DeploymentId
 	if rhs := m.CoordinatorAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -656,6 +657,9 @@ func (this *View) EqualVT(that *View) bool {
 		return false
 	}
 	if this.IsCellFenced != that.IsCellFenced {
+		return false
+	}
+	if this.DeploymentId != that.DeploymentId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1348,6 +1352,15 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DeploymentId) > 0 {
+		i -= len(m.DeploymentId)
+		copy(dAtA[i:], m.DeploymentId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeploymentId)))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.IsCellFenced {
 		i--
@@ -2948,6 +2961,10 @@ func (m *View) SizeVT() (n int) {
 	if m.IsCellFenced {
 		n += 3
 	}
+	l = len(m.DeploymentId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4234,6 +4251,38 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCellFenced = bool(v != 0)
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeploymentId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeploymentId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -109,6 +109,7 @@ func (c *Cells[T]) GetMap() *Map[T] {
 func (c *Cells[T]) addEntry(seed Seed) *cellEntry[T] {
 	router := New(c.rpcClient, seed.Addresses)
 	router.PinCluster(seed.ClusterID)
+	router.PinDeployment(seed.DeploymentID)
 	if len(c.entries) == 0 {
 		router.checkCellView = func(view *protocol.View) error { return c.checkFirstView(view, seed) }
 	} else {

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,6 +41,36 @@ func (r *Router) PinCluster(id protocol.ClusterID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.pinnedClusterID = id
+}
+
+// PinDeployment makes the router refuse coordinators whose manifest has another deployment ID, unless id is empty or
+// PinCluster has a cluster ID. It must precede the first call.
+func (r *Router) PinDeployment(id string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.pinnedDeploymentID = id
+}
+
+// needsDeployment reports whether only the deployment ID identifies the cluster. It requires r.mutex.
+func (r *Router) needsDeployment() bool {
+	return r.pinnedDeploymentID != "" && r.pinnedClusterID == 0
+}
+
+// checkSender returns an error if the configuration excludes the coordinator at address, which has sent view.
+func (r *Router) checkSender(address string, view *protocol.View) error {
+	return cmp.Or(r.CheckPin(address, view), r.checkDeployment(address, view), r.checkCell(address, view))
+}
+
+func (r *Router) checkDeployment(address string, view *protocol.View) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	id := view.DeploymentId
+	if !r.needsDeployment() || id == "" || id == r.pinnedDeploymentID || r.isOwnCluster(view.ClusterId) {
+		return nil
+	}
+	return protocol.Errorf(protocol.Code_NOT_LEADER,
+		"coordinator %s of cluster %016x has the deployment_id %q, expected the configured %q",
+		address, view.ClusterId, id, r.pinnedDeploymentID)
 }
 
 // GetPinnedClusterID returns the argument of PinCluster, or 0.
@@ -156,7 +187,8 @@ func (r *Router) checkRivals(address string, view *protocol.View, candidate *Vol
 }
 
 // checkSilentAddresses returns an error unless more configured addresses belong to the cluster of view than are silent
-// and unknown to it. Those could be the caller's real cluster, however long they have been silent. It requires r.mutex.
+// and unknown to it. Those could be the caller's real cluster, however long they have been silent. None may be
+// silent and unknown if the cluster does not confirm the configured deployment ID. It requires r.mutex.
 func (r *Router) checkSilentAddresses(address string, view *protocol.View) error {
 	members := slices.Concat([]string{address}, view.CoordinatorAddresses, view.InitialCoordinatorAddresses)
 	var memberCount int
@@ -170,7 +202,8 @@ func (r *Router) checkSilentAddresses(address string, view *protocol.View) error
 			silent = append(silent, other.address)
 		}
 	}
-	if len(silent) == 0 || memberCount > len(silent) {
+	isUnconfirmed := r.needsDeployment() && view.DeploymentId == ""
+	if len(silent) == 0 || memberCount > len(silent) && !isUnconfirmed {
 		return nil
 	}
 	slices.Sort(silent)

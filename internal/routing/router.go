@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -45,6 +44,8 @@ type Router struct {
 	cluster      clusterChoice
 	// pinnedClusterID is the argument of PinCluster.
 	pinnedClusterID protocol.ClusterID
+	// pinnedDeploymentID is the argument of PinDeployment.
+	pinnedDeploymentID string
 	// lowerTermAddresses holds the voters that have sent a view below the known term since the last view of that term.
 	lowerTermAddresses []string
 	// members is empty until a view of the selected cluster has arrived.
@@ -216,7 +217,7 @@ func (r *Router) startViewRequest(address string, callback func(*protocol.View, 
 		func(view *protocol.View, _ *buffer.Buffer, err error) {
 			if err != nil {
 				callback(view, err)
-			} else if err := cmp.Or(r.CheckPin(address, view), r.checkCell(address, view)); err != nil {
+			} else if err := r.checkSender(address, view); err != nil {
 				// Without its volumes, the cluster is no rival of the pinned one.
 				callback(&protocol.View{ClusterId: view.ClusterId}, err)
 			} else {

@@ -15,6 +15,8 @@ type Seed struct {
 	Addresses []string
 	// ClusterID is the argument of Router.PinCluster.
 	ClusterID protocol.ClusterID
+	// DeploymentID is the argument of Router.PinDeployment.
+	DeploymentID string
 }
 
 // ParseSeed validates a configured cell. clusterID may be empty.

@@ -13,10 +13,22 @@ for the only cell.
 A client refuses a cluster without cells at its first addresses if it knows a list of cells. Without a configured
 cluster ID, it also refuses it while another configured cell has not confirmed that there are no cells.
 
+That left the client with the file from `init`, which has neither. Three more parts close it:
+
+- `cell add` writes all cells and their IDs to the manifest. The manual had asked the operator to edit it, without the IDs.
+- Each cell's leader announces the other cells' records to their coordinators twice a second. An empty coordinator then forms no cluster,
+  as beside a volume of an earlier one. A cluster without a cell list that has formed anyway refuses clients.
+- Coordinators whose manifest has `cluster_id` form no cluster.
+
+An explicit command for the formation would need no announcement, but every installation script of the earlier releases would stop working.
+
 ## Test
 
-`client.TestEmptiedFirstCellDoesNotAnswerForTheOthers`.
+`client.TestEmptiedFirstCellDoesNotAnswerForTheOthers`, and `internal/admin/reconcile/emptied_cell_test.go`.
 
 ## Cost
 
-A new client that has neither the cluster ID nor the addresses of another cell cannot detect the case.
+Each coordinator gets 2 calls per second from every other cell. A cluster with the same secret cannot start at a cell's addresses until that cell is declared lost.
+
+If the client and the coordinators have files from before `cell add`, and no other cell reaches those coordinators, then every disk, file and message is that of a
+first installation, which must serve. That case has no fix.

@@ -1,6 +1,6 @@
 # A new client can join another cluster that has the same secret
 
-Found by earlier reviews and checks ([peer-identity.md](../peer-identity.md)). **Open without `cluster_id`.** It needs a configuration in which most addresses
+Found by earlier reviews and checks ([peer-identity.md](../peer-identity.md)). **Without a possible fix if the configuration has no ID.** It needs a configuration in which most addresses
 lead to the other cluster, while all addresses of the own one are silent.
 
 **Cause.** A client's configuration has only addresses and a secret. The client sees exactly the same when its addresses are aliases
@@ -14,7 +14,9 @@ on these inputs is right in both cases.
 as a [predecessor](../predecessors.md), so the pin survives restores. `status` and `coordinator resume`, which call coordinators directly, apply the same check.
 `zalstore dev` writes the ID.
 
-**Why `init` writes none.** It runs before the cluster has an ID. These options were compared by reasoning:
+**The default.** `init` runs before the cluster has an ID, so it writes a random `deployment_id`. A coordinator stores nothing, and reports the one in its own manifest.
+That needs no format, survives a restore, and can be added to a running cluster. Coordinators that are started with flags or run 33daf671 report none, and must not lock
+out their clients. A client accepts them unless one of its addresses is silent and unknown to them. These options were rejected by reasoning:
 
 | option | obstacle |
 |---|---|
@@ -22,7 +24,8 @@ as a [predecessor](../predecessors.md), so the pin survives restores. `status` a
 | `init` chooses an alias that the founder records | `init` already generates a new secret, so clusters share one only through copied files, which have the alias too. A founder that runs 33daf671, or without that file, would lock out every client. |
 | remembering the first cluster on disk | A new client has no such record, and a Go client has no directory. |
 
-**Tests.** `routing.TestPinnedRouterTakesNoForeignClusterAtMostOfItsAddresses`, `TestPinnedClientFollowsRestoresButNoOtherCluster` and `TestManifestPinsTheClusterID`.
+**Tests.** `routing.TestPinnedRouterTakesNoForeignClusterAtMostOfItsAddresses`, `TestRouterWithADeploymentIDTakesNoForeignClusterAtMostOfItsAddresses`,
+`TestPinnedClientFollowsRestoresButNoOtherCluster` and `TestManifestPinsTheClusterID`.
 `routing.TestNewRouterTakesNoForeignClusterAtMostOfItsAddresses` has no pin, and is expected to fail.
 
 **Cost.** A restore by 33daf671 records no predecessors, so pinned clients refuse it until the ID is updated. A test copy that is restored from the pinned cluster's

@@ -160,6 +160,13 @@ func TestReleaseArchiveRunsInitializedCluster(t *testing.T) {
 	requirePhotoRoundTrip(t, testcluster.Command{
 		Executable: executable, Directory: root, Environment: []string{"ZALSTORE_CLUSTER=etc/zalstore/cluster.json"},
 	}, "http://"+addresses[6])
+
+	// Another cluster's manifest has the same secret, and addresses that lead to this cluster.
+	runTool(t, executable, "init", "--dir", root+"/other", "--coordinator-addresses", strings.Join(addresses[:3], ","))
+	result := testcluster.Command{Executable: executable, Directory: root}.Run(t,
+		"ls", "--cluster", "other/cluster.json", "--secret-file", "etc/zalstore/cluster.secret")
+	require.NotZero(t, result.ExitCode)
+	require.Contains(t, result.Stderr, "has the deployment_id")
 }
 
 func TestGoInstallFromClone(t *testing.T) {

@@ -2,6 +2,7 @@
 package deploy
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -94,6 +95,7 @@ func WriteCellConfiguration(directory string, number int, coordinators []string)
 
 // writeCellFiles writes contents, which is keyed by file name, and the files that every cell has.
 func writeCellFiles(directory string, cluster manifest.Manifest, contents map[string]string) ([]string, error) {
+	cluster.DeploymentID = rand.Text()
 	contents[exampleVolumeFileName] = volumeEnvironment + metricsEnvironment
 	for index, address := range cluster.Coordinators {
 		fileName := fmt.Sprintf("coordinator-%d.env", index+1)

@@ -53,6 +53,8 @@ type fixture struct {
 	backups backup.Directory
 	// expected holds the content of every key that has been acknowledged.
 	expected map[string][]byte
+	// configuredClusterID is that of the coordinators that start from now on.
+	configuredClusterID protocol.ClusterID
 
 	mutex sync.Mutex
 	// clusterIDs holds the cluster to which the volumes of a cell move, by the address of its coordinator.
@@ -98,7 +100,7 @@ func runWithCells(t *testing.T, cellCount int, test func(*testing.T, *fixture)) 
 }
 
 func (f *fixture) configureCoordinator(config *coordinator.Config) {
-	config.DeletionGrace = deletionGrace
+	config.DeletionGrace, config.ConfiguredClusterID = deletionGrace, f.configuredClusterID
 	config.InspectStore = func(store *metadata.Store) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()

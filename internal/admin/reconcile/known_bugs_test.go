@@ -1,7 +1,6 @@
 package reconcile_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -71,6 +70,7 @@ func TestMetadataWithoutACellListServesNoLookupAfterItsVolumesAreLost(t *testing
 
 		config := f.newRecoveryConfig(0, disktest.New())
 		config.SkipsFence = true
+		f.cluster.Cells[1].KillNodes() // Its announcements would stop the restored cluster.
 		f.cluster.Cells[0].KillNodes()
 		_, err := recovery.RestoreBackup(t.Context(), config, earlyPath)
 		require.NoError(t, err)
@@ -84,26 +84,6 @@ func TestMetadataWithoutACellListServesNoLookupAfterItsVolumesAreLost(t *testing
 			node.Start()
 		}
 		time.Sleep(10 * time.Second)
-		f.requireCurrentOrUnavailable(f.connectStore(0), key, expectedETag)
-	})
-}
-
-func TestNewClientRefusesAnEmptiedFirstCell(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title:   "A new client can take an emptied first cell for the whole cluster",
-		Failure: "Head reported an acknowledged key as absent",
-	})
-	runWithCells(t, 2, func(t *testing.T, f *fixture) {
-		require.NoError(t, f.moveSlots(t.Context(), 0, 1))
-		key := findKey("photo", true)
-		expectedETag := f.overwriteKey(key)
-
-		emptied := f.cluster.Cells[0]
-		emptied.KillNodes()
-		for _, node := range slices.Concat(emptied.Coordinators, emptied.Volumes) {
-			node.FS = disktest.New()
-		}
-		require.NoError(t, emptied.RestartNodes())
 		f.requireCurrentOrUnavailable(f.connectStore(0), key, expectedETag)
 	})
 }

@@ -38,6 +38,9 @@ type Manifest struct {
 	Coordinators []string `json:"coordinators,omitempty"`
 	// ClusterID, unless empty, restricts clients to that cluster and to those that restores derive from it.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// DeploymentID, unless empty, is a random name from 'zalstore init'. Coordinators report that of their manifest, and
+	// a client without ClusterID refuses those that report another.
+	DeploymentID string `json:"deployment_id,omitempty"`
 	// Cells is empty for a cluster of one cell. Clients discover further cells, but start while the first one is down
 	// only if it names others.
 	Cells []Cell `json:"cells,omitempty"`
@@ -122,23 +125,30 @@ func (m *Manifest) GetNodes(role Role) []Node {
 
 // Read parses the manifest at path, ignoring unknown fields, and resolves a relative SecretFile.
 func Read(path string) (*Manifest, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read cluster manifest: %w", err)
-	}
 	var manifest Manifest
-	content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	if err == nil {
-		err = json.Unmarshal(content, &manifest)
-	}
-	if syntaxErr, ok := errors.AsType[*json.SyntaxError](err); ok {
-		err = fmt.Errorf("line %d: %w", 1+bytes.Count(content[:max(0, syntaxErr.Offset-1)], []byte("\n")), err)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("parse cluster manifest %s as JSON: %w", path, err)
+	if err := decodeFile(path, &manifest); err != nil {
+		return nil, err
 	}
 	if manifest.SecretFile != "" && !filepath.IsAbs(manifest.SecretFile) {
 		manifest.SecretFile = filepath.Join(filepath.Dir(path), manifest.SecretFile)
 	}
 	return &manifest, nil
+}
+
+func decodeFile(path string, target any) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("read cluster manifest: %w", err)
+	}
+	content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	if err == nil {
+		err = json.Unmarshal(content, target)
+	}
+	if syntaxErr, ok := errors.AsType[*json.SyntaxError](err); ok {
+		err = fmt.Errorf("line %d: %w", 1+bytes.Count(content[:max(0, syntaxErr.Offset-1)], []byte("\n")), err)
+	}
+	if err != nil {
+		return fmt.Errorf("parse cluster manifest %s as JSON: %w", path, err)
+	}
+	return nil
 }

@@ -44,3 +44,22 @@ func TestReadNamesLineOfSyntaxError(t *testing.T) {
 	_, err := readText(t, t.TempDir(), "{\n\"coordinators\": [\"a:1\",]\n}")
 	require.ErrorContains(t, err, "cluster.json as JSON: line 2: invalid character ']'")
 }
+
+func TestWriteCellsKeepsOtherFieldsTheModeAndASymlink(t *testing.T) {
+	directory := t.TempDir()
+	_, err := readText(t, directory, "\uFEFF"+`{"coordinators": ["a:1"], "secret_file": "cluster.secret", "owner": "ops"}`)
+	require.NoError(t, err)
+	path, linkPath := filepath.Join(directory, FileName), filepath.Join(directory, "link.json")
+	require.NoError(t, os.Chmod(path, 0o640))
+	require.NoError(t, os.Symlink(path, linkPath))
+
+	require.NoError(t, WriteCells(linkPath, []Cell{{0, []string{"a:1"}, "0a"}, {1, []string{"b:1"}, "0b"}}))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.JSONEq(t, `{"coordinators": ["a:1"], "secret_file": "cluster.secret", "owner": "ops", "cluster_id": "0a",
+		"cells": [{"cell": 0, "coordinators": ["a:1"], "cluster_id": "0a"},
+			{"cell": 1, "coordinators": ["b:1"], "cluster_id": "0b"}]}`, string(content))
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o640), info.Mode())
+}
