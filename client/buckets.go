@@ -26,10 +26,30 @@ type BucketInfo struct {
 	// Policy is the bucket's S3 policy document, or nil. Anyone may get the keys that have one of PublicPrefixes.
 	Policy         []byte
 	PublicPrefixes []string
+	// PublicAccessBlock is nil if the bucket has none. With RestrictPublicBuckets, PublicPrefixes is empty.
+	PublicAccessBlock *PublicAccessBlock
+	Tags              map[string]string
+	Encryption        BucketEncryption
+	// HasOwnershipControls makes gateways report BucketOwnerEnforced, which holds in any case.
+	HasOwnershipControls bool
+}
+
+// BucketOptions holds the settings with which a bucket is created. They need cluster version 3.
+type BucketOptions struct {
+	Tags map[string]string
 }
 
 // CreateBucket creates an empty bucket, or fails with [ErrBucketExists]. The name follows S3's rules.
 func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
+	return c.CreateBucketWithOptions(ctx, bucket, BucketOptions{})
+}
+
+// CreateBucketWithOptions is [Client.CreateBucket] that applies options atomically with the creation.
+func (c *Client) CreateBucketWithOptions(ctx context.Context, bucket string, options BucketOptions) error {
+	tags, err := encodeBucketTags(options.Tags)
+	if err != nil {
+		return err
+	}
 	if strings.Contains(bucket, ".-") || strings.Contains(bucket, "-.") {
 		// The first release accepted such names, so only their creation is refused.
 		if _, err := c.GetBucket(bucketlisting.WithoutUsage(ctx), bucket); errors.Is(err, ErrBucketNotFound) {
@@ -38,9 +58,9 @@ func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
 			return err
 		}
 	}
-	return c.mutateBucket(ctx, bucket, identity{"CreateBucket"},
+	return c.mutateBucket(ctx, bucket, appendTagIdentity(identity{"CreateBucket"}, tags),
 		&protocol.Mutation{Operation: &protocol.Mutation_CreateBucket{
-			CreateBucket: &protocol.CreateBucket{Bucket: bucket},
+			CreateBucket: &protocol.CreateBucket{Bucket: bucket, Tags: tags},
 		}})
 }
 
@@ -134,8 +154,9 @@ func (c *Client) queryBuckets(ctx context.Context, query *protocol.Query) (*prot
 func decodeBucket(bucket *protocol.Bucket) BucketInfo {
 	info := BucketInfo{
 		Name: bucket.Name, Created: time.UnixMilli(bucket.CreatedUnixMs), CORS: bucket.CorsConfiguration,
-		Policy: bucket.Policy.GetDocument(), PublicPrefixes: bucket.Policy.GetPublicPrefixes(), ObjectCount: -1, Bytes: -1,
+		Policy: bucket.Policy.GetDocument(), PublicPrefixes: bucket.GetPublicPrefixes(), ObjectCount: -1, Bytes: -1,
 	}
+	info.decodeAttributes(bucket)
 	info.Versioning = Versioning(bucket.Versioning)
 	if bucket.Usage != nil {
 		info.ObjectCount = int64(bucket.Usage.ObjectCount)

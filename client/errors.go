@@ -55,6 +55,8 @@ var (
 	ErrUnsupported = newErrorf(errors.ErrUnsupported, "not supported")
 	// ErrNotPublic refuses a get with GetOptions.PublicOnly. It does not tell whether the bucket or the key exists.
 	ErrNotPublic = newErrorf(fs.ErrPermission, "no bucket policy makes the key public")
+	// ErrPublicAccessBlocked refuses a policy for a bucket with PublicAccessBlock.BlockPublicPolicy.
+	ErrPublicAccessBlocked = newErrorf(fs.ErrPermission, "public access is blocked")
 )
 
 // ErrInvalidArgument is matched by each of the more specific errors that follow it.
@@ -125,6 +127,7 @@ var errorsByCode = map[protocol.Code]error{
 
 	protocol.Code_VERSION_NOT_FOUND:        ErrVersionNotFound,
 	protocol.Code_VERSION_IS_DELETE_MARKER: ErrVersionIsDeleteMarker,
+	protocol.Code_PUBLIC_ACCESS_BLOCKED:    ErrPublicAccessBlocked,
 	protocol.Code_BUCKET_VERSIONED:         ErrBucketVersioned,
 }
 

@@ -64,22 +64,31 @@ func (c *Client) SetVersionTags(
 }
 
 func encodeTags(tags map[string]string) (string, error) {
-	if len(tags) > MaxTagCount {
-		return "", newErrorf(ErrInvalidTags, "there are %d tags, and the limit is %d", len(tags), MaxTagCount)
+	if err := validateTags(tags, MaxTagCount); err != nil {
+		return "", err
 	}
 	values := url.Values{}
 	for key, value := range tags {
+		values.Set(key, value)
+	}
+	return values.Encode(), nil
+}
+
+func validateTags(tags map[string]string, maxCount int) error {
+	if len(tags) > maxCount {
+		return newErrorf(ErrInvalidTags, "there are %d tags, and the limit is %d", len(tags), maxCount)
+	}
+	for key, value := range tags {
 		if key == "" || strings.HasPrefix(key, "aws:") {
-			return "", newErrorf(ErrInvalidTags,
+			return newErrorf(ErrInvalidTags,
 				`tag key is %.200q, expected one that is not empty and does not start with "aws:"`, key)
 		}
 		err := cmp.Or(validateTagText("key", key, MaxTagKeyLength), validateTagText("value", value, MaxTagValueLength))
 		if err != nil {
-			return "", err
+			return err
 		}
-		values.Set(key, value)
 	}
-	return values.Encode(), nil
+	return nil
 }
 
 func validateTagText(name, text string, maxLength int) error {

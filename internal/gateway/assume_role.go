@@ -32,13 +32,20 @@ type assumeRoleResponse struct {
 	RequestID       string `xml:"ResponseMetadata>RequestId"`
 }
 
-// assumeRole answers the STS request of that name with temporary credentials.
+// assumeRole answers the STS request of that name with temporary credentials. GetCallerIdentity has the same route.
 func (h *handler) assumeRole(r *request) error {
 	body, err := h.authorizeSTSRequest(r)
 	if err != nil {
 		return err
 	}
-	scope, duration, err := parseAssumeRole(string(body))
+	parameters, err := url.ParseQuery(string(body))
+	if err != nil {
+		return s3error.ValidationError.Errorf("the body is not a URL-encoded form: %v", err)
+	}
+	if parameters.Get("Action") == callerIdentityName {
+		return r.sendCallerIdentity(parameters)
+	}
+	scope, duration, err := parseAssumeRole(parameters)
 	if err != nil {
 		return err
 	}
@@ -59,9 +66,9 @@ func (h *handler) assumeRole(r *request) error {
 func (h *handler) authorizeSTSRequest(r *request) (body []byte, err error) {
 	switch {
 	case r.Header["Authorization"] == nil:
-		return nil, s3error.AccessDenied.Errorf("an STS request must be an AssumeRole with an Authorization header")
+		return nil, s3error.AccessDenied.Errorf("an STS request must have an Authorization header")
 	case r.getSessionToken() != "":
-		return nil, s3error.AccessDenied.Errorf("temporary credentials cannot call AssumeRole")
+		return nil, s3error.AccessDenied.Errorf("temporary credentials cannot call AssumeRole or GetCallerIdentity")
 	}
 	body, err = io.ReadAll(&boundedReader{
 		source: &r.body, maxBytes: maxAssumeRoleBytes, longCode: s3error.MaxMessageLengthExceeded,
@@ -82,13 +89,10 @@ func (h *handler) authorizeSTSRequest(r *request) (body []byte, err error) {
 	return body, h.admitRequest(r)
 }
 
-func parseAssumeRole(body string) (scope session.Scope, duration time.Duration, err error) {
-	parameters, err := url.ParseQuery(body)
-	if err != nil {
-		return nil, 0, s3error.ValidationError.Errorf("the body is not a URL-encoded form: %v", err)
-	}
+func parseAssumeRole(parameters url.Values) (scope session.Scope, duration time.Duration, err error) {
 	if action := parameters.Get("Action"); action != assumeRoleName {
-		return nil, 0, s3error.NotImplemented.Errorf("the STS action is %q, expected %s", action, assumeRoleName)
+		return nil, 0, s3error.NotImplemented.Errorf("the STS action is %q, expected %s or %s", action, assumeRoleName,
+			callerIdentityName)
 	}
 	for name, values := range parameters {
 		if !slices.Contains(assumeRoleParameters, name) {

@@ -25,6 +25,7 @@ type createBucketConfiguration struct {
 	XMLName xml.Name `xml:"CreateBucketConfiguration"`
 	// LocationConstraint may name any region, like a signature.
 	LocationConstraint string
+	Tags               tagSet
 	Unsupported        []xmlElement `xml:",any"`
 }
 
@@ -44,9 +45,15 @@ func (h *handler) createBucket(r *request) error {
 	if err := cmp.Or(err, rejectElements(configuration.Unsupported)); err != nil {
 		return err
 	}
-	// S3 refuses to create a bucket of the caller's again in every region but its first.
-	err = h.client.CreateBucket(r.ctx, r.bucket)
-	if err != nil && (!errors.Is(err, client.ErrBucketExists) || h.region != DefaultRegion) {
+	var options client.BucketOptions
+	if options.Tags, err = collectTags(configuration.Tags.Tags); err != nil {
+		return err
+	}
+	// S3 refuses to create a bucket of the caller's again in every region but its first. A success would also claim that
+	// the options took effect.
+	acceptsExisting := h.region == DefaultRegion && len(options.Tags) == 0
+	err = h.client.CreateBucketWithOptions(r.ctx, r.bucket, options)
+	if err != nil && (!errors.Is(err, client.ErrBucketExists) || !acceptsExisting) {
 		return err
 	}
 	r.setHeader("Location", "/"+r.bucket)

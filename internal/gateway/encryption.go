@@ -18,27 +18,18 @@ func (h *handler) confirmEncryption(r *request, fields http.Header) error {
 	if !slices.Contains(fields[encryptionHeader], encryptionAlgorithm) {
 		return nil
 	}
-	if isEncrypting, err := h.client.IsEncrypting(r.ctx); err != nil {
+	if err := h.requireEncryption(r, s3error.NotImplemented); err != nil {
 		return err
-	} else if !isEncrypting {
-		return s3error.NotImplemented.Errorf("server-side encryption needs 'zalstore cluster-version raise'")
 	}
 	r.setHeader(encryptionHeader, encryptionAlgorithm)
 	return nil
 }
 
-// getBucketEncryption reports the rule that every bucket of an encrypting cluster has.
-func (h *handler) getBucketEncryption(r *request) error {
-	if err := h.checkTargetExists(r); err != nil {
-		return err
+// requireEncryption fails with code in a cluster that does not encrypt.
+func (h *handler) requireEncryption(r *request, code s3error.Code) error {
+	isEncrypting, err := h.client.IsEncrypting(r.ctx)
+	if err == nil && !isEncrypting {
+		return code.Errorf("server-side encryption needs 'zalstore cluster-version raise'")
 	}
-	if isEncrypting, err := h.client.IsEncrypting(r.ctx); err != nil {
-		return err
-	} else if !isEncrypting {
-		return s3error.NoSuchEncryptionConfiguration.Errorf("the cluster encrypts nothing before 'zalstore " +
-			"cluster-version raise'")
-	}
-	return r.sendResult("ServerSideEncryptionConfiguration", struct {
-		Algorithm string `xml:"Rule>ApplyServerSideEncryptionByDefault>SSEAlgorithm"`
-	}{encryptionAlgorithm})
+	return err
 }

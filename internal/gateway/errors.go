@@ -43,6 +43,7 @@ var clientErrorCodes = []struct {
 	{client.ErrSizeMismatch, s3error.IncompleteBody},
 	{client.ErrBadDigest, s3error.BadDigest},
 	{client.ErrInvalidTags, s3error.InvalidTag},
+	{client.ErrPublicAccessBlocked, s3error.AccessDenied},
 	{client.ErrInvalidPolicy, s3error.MalformedPolicy},
 	{client.ErrUnsupported, s3error.NotImplemented},
 	{client.ErrInvalidArgument, s3error.InvalidArgument},

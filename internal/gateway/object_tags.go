@@ -123,20 +123,27 @@ func (h *handler) getObjectTagging(r *request) error {
 	if err != nil {
 		return err
 	}
+	return r.sendTags(object.GetTags())
+}
+
+func (r *request) sendTags(tags map[string]string) error {
 	var result struct{ TagSet tagSet }
-	tags := object.GetTags()
 	for _, key := range slices.Sorted(maps.Keys(tags)) {
 		result.TagSet.Tags = append(result.TagSet.Tags, tag{key, tags[key]})
 	}
 	return r.sendResult("Tagging", result)
 }
 
-func (h *handler) putObjectTagging(r *request) error {
+func (r *request) readTags() (map[string]string, error) {
 	text, err := r.readPayload(maxConfigurationDocumentBytes)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	tags, err := parseTaggingDocument(text)
+	return parseTaggingDocument(text)
+}
+
+func (h *handler) putObjectTagging(r *request) error {
+	tags, err := r.readTags()
 	if err != nil {
 		return err
 	}

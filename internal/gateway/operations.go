@@ -64,7 +64,10 @@ var operations = []*operation{
 	newOperation("GetBucketPolicyStatus", "GET /bucket?policyStatus", accessRead, (*handler).getBucketPolicyStatus),
 	newOperation("GetBucketLifecycleConfiguration", "GET /bucket?lifecycle", accessRead, (*handler).getBucketLifecycle,
 		"withUpdatedAt"), // An extension of MinIO, whose client sends it to every store.
-	newAbsentConfiguration("GetBucketTagging", "tagging", "NoSuchTagSet"),
+	newOperation("GetBucketTagging", "GET /bucket?tagging", accessRead, (*handler).getBucketTagging),
+	newOperation("GetPublicAccessBlock", "GET /bucket?publicAccessBlock", accessRead, (*handler).getPublicAccessBlock),
+	newOperation(
+		"GetBucketOwnershipControls", "GET /bucket?ownershipControls", accessRead, (*handler).getOwnershipControls),
 	newOperation("GetBucketEncryption", "GET /bucket?encryption", accessRead, (*handler).getBucketEncryption),
 	newAbsentConfiguration("GetObjectLockConfiguration", "object-lock", "ObjectLockConfigurationNotFoundError"),
 	newAbsentConfiguration("GetBucketReplication", "replication", "ReplicationConfigurationNotFoundError"),
@@ -76,11 +79,24 @@ var operations = []*operation{
 	newOperation("PutBucketAcl", "PUT /bucket?acl", accessConfigure, (*handler).putACL),
 	newOperation(
 		"PutBucketLifecycleConfiguration", "PUT /bucket?lifecycle", accessAdminister, (*handler).putBucketLifecycle),
+	newOperation("PutBucketTagging", "PUT /bucket?tagging", accessConfigure, (*handler).putBucketTagging),
+	newOperation("PutBucketEncryption", "PUT /bucket?encryption", accessConfigure, (*handler).putBucketEncryption),
+	newOperation("PutBucketOwnershipControls", "PUT /bucket?ownershipControls", accessConfigure,
+		(*handler).putOwnershipControls),
+	newOperation(
+		"PutPublicAccessBlock", "PUT /bucket?publicAccessBlock", accessAdminister, (*handler).putPublicAccessBlock),
 	newOperation("PutBucketPolicy", "PUT /bucket?policy", accessAdminister, (*handler).putBucketPolicy),
 	newOperation("PutBucketVersioning", "PUT /bucket?versioning", accessAdminister, (*handler).putBucketVersioning),
 	newOperation("CreateBucket", "PUT /bucket", accessConfigure, (*handler).createBucket),
 	newOperation("DeleteBucketCors", "DELETE /bucket?cors", accessConfigure, (*handler).deleteBucketCORS),
 	newOperation("DeleteBucketLifecycle", "DELETE /bucket?lifecycle", accessAdminister, (*handler).deleteBucketLifecycle),
+	newOperation("DeleteBucketTagging", "DELETE /bucket?tagging", accessConfigure, (*handler).deleteBucketTagging),
+	newOperation(
+		"DeleteBucketEncryption", "DELETE /bucket?encryption", accessConfigure, (*handler).deleteBucketEncryption),
+	newOperation("DeleteBucketOwnershipControls", "DELETE /bucket?ownershipControls", accessConfigure,
+		(*handler).deleteOwnershipControls),
+	newOperation(
+		"DeletePublicAccessBlock", "DELETE /bucket?publicAccessBlock", accessAdminister, (*handler).deletePublicAccessBlock),
 	newOperation("DeleteBucketPolicy", "DELETE /bucket?policy", accessAdminister, (*handler).deleteBucketPolicy),
 	newOperation("DeleteBucket", "DELETE /bucket", accessConfigure, (*handler).deleteBucket),
 	newOperation("DeleteObjects", "POST /bucket?delete", accessAnyDelete, (*handler).deleteObjects),

@@ -58,6 +58,9 @@ func (h *handler) confirmPublicACL(r *request, cannedACLs []string) error {
 	if !slices.Contains(cannedACLs, publicReadACL) {
 		return nil
 	}
+	if err := h.rejectBlockedACL(r); err != nil {
+		return err
+	}
 	err := client.ErrNotPublic
 	if r.key != "" {
 		var object *client.Object

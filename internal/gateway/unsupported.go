@@ -22,7 +22,7 @@ var supportedHeaders = func() map[string][]string {
 		aclHeader:                          {"private", "bucket-owner-full-control", "bucket-owner-read", publicReadACL},
 		"X-Amz-Bucket-Object-Lock-Enabled": {"false", "False"},
 		"X-Amz-Object-Lock-Legal-Hold":     {"OFF"},
-		"X-Amz-Object-Ownership":           {"BucketOwnerEnforced"},
+		"X-Amz-Object-Ownership":           {bucketOwnerEnforced},
 		// Three replicas exceed what it asks for.
 		"X-Amz-Storage-Class": {standardStorageClass, "REDUCED_REDUNDANCY"},
 		encryptionHeader:      {encryptionAlgorithm},

@@ -46,7 +46,6 @@ func (s *s3Suite) TestOnlyThePrivateACLIsReadAndSet() {
 
 func (s *s3Suite) TestAbsentConfigurationsHaveTheirOwnErrors() {
 	for target, expected := range map[string]string{
-		"?tagging":     "NoSuchTagSet",
 		"?website":     "NoSuchWebsiteConfiguration",
 		"?object-lock": "ObjectLockConfigurationNotFoundError", "?replication": "ReplicationConfigurationNotFoundError",
 	} {

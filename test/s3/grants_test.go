@@ -31,6 +31,8 @@ func (s *s3Suite) TestGrantAllowsOnlyItsActions() {
 		{"PUT", "?lifecycle", "", client.ActionAdminister}, {"DELETE", "?lifecycle", "", client.ActionAdminister},
 		{"PUT", "?policy", "{}", client.ActionAdminister}, {"DELETE", "?policy", "", client.ActionAdminister},
 		{"PUT", "?versioning", "", client.ActionAdminister}, {"DELETE", "?cors", "", client.ActionConfigure},
+		{"PUT", "?publicAccessBlock", "", client.ActionAdminister}, {"PUT", "?tagging", "", client.ActionConfigure},
+		{"DELETE", "?publicAccessBlock", "", client.ActionAdminister}, {"PUT", "?encryption", "", client.ActionConfigure},
 	}
 	s.putObject("key", []byte("content"))
 	for _, name := range []string{"get", "list", "put", "delete", "configure", "delete-version", "administer",

@@ -4,9 +4,8 @@ import "net/http"
 
 func (s *s3Suite) TestUnsupportedSubresourcesChangeNothing() {
 	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
-		for _, target := range []string{"?publicAccessBlock", "?replication=", "?encryption", "?tagging", "?website",
-			"?future"} {
-			if method == http.MethodGet && target != "?future" && target != "?publicAccessBlock" {
+		for _, target := range []string{"?logging", "?replication=", "?website", "?future"} {
+			if method == http.MethodGet && target != "?future" && target != "?logging" {
 				continue
 			}
 			s.requireFailure("501 NotImplemented", s.sendSigned(method, target, "", nil), method, target)

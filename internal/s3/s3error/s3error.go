@@ -58,6 +58,9 @@ var (
 	NoSuchEncryptionConfiguration     = Code{"ServerSideEncryptionConfigurationNotFoundError", http.StatusNotFound}
 	NoSuchKey                         = Code{"NoSuchKey", http.StatusNotFound}
 	NoSuchLifecycleConfiguration      = Code{"NoSuchLifecycleConfiguration", http.StatusNotFound}
+	NoSuchOwnershipControls           = Code{"OwnershipControlsNotFoundError", http.StatusNotFound}
+	NoSuchPublicAccessBlock           = Code{"NoSuchPublicAccessBlockConfiguration", http.StatusNotFound}
+	NoSuchTagSet                      = Code{"NoSuchTagSet", http.StatusNotFound}
 	NoSuchUpload                      = Code{"NoSuchUpload", http.StatusNotFound}
 	NoSuchVersion                     = Code{"NoSuchVersion", http.StatusNotFound}
 	NotImplemented                    = Code{"NotImplemented", http.StatusNotImplemented}
