@@ -178,6 +178,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [A credential for each role](role-credentials.md)
 - [Checking who answers](peer-identity.md)
 - [Where a bucket policy is evaluated](public-reads.md)
+- [What Terraform's bucket module needs](terraform.md)
 - [A log of every write, on by default](request-log.md)
 - [AES-GCM in vector assembly (rejected)](vector-gcm.md)
 
