@@ -10,7 +10,7 @@ import (
 
 func TestNewRouterTakesNoForeignClusterAtMostOfItsAddresses(t *testing.T) {
 	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title:   "A new client without `cluster_id` can join another cluster that has the same secret",
+		Title:   "A client whose configuration has no ID can join another cluster that has the same secret",
 		Failure: "answered by cluster 2",
 	})
 	synctest.Test(t, func(t *testing.T) {

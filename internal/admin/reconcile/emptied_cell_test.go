@@ -67,7 +67,7 @@ func TestClusterInPlaceOfTheFirstCellStopsServingOnceAnotherCellReturns(t *testi
 
 func TestNewClientRefusesAnEmptiedFirstCellThatNoOtherCellReaches(t *testing.T) {
 	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title:   "A new client can take an emptied first cell for the whole cluster",
+		Title:   "With outdated files, an emptied first cell passes for the cluster until another cell reaches it",
 		Failure: "Head reported an acknowledged key as absent",
 	})
 	runWithCells(t, 2, func(t *testing.T, f *fixture) {
