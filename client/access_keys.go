@@ -55,6 +55,10 @@ func (c *Client) CreateAccessKey(ctx context.Context, name string, grants []Gran
 		key.Id = (accessKeyIDPrefix + derivedID)[:accessKeyIDLength]
 	}
 	outcome, err := c.storeAccessKey(ctx, fields, key, grants)
+	if limited := limitToVersion2(grants); errors.Is(err, ErrInvalidArgument) && !slices.Equal(limited, grants) {
+		key.Grants = nil
+		outcome, err = c.storeAccessKey(ctx, fields, key, limited)
+	}
 	if err != nil {
 		return AccessKey{}, err
 	}

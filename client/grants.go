@@ -36,14 +36,21 @@ const (
 	ActionConfigure Actions = protocol.ActionConfigure
 	// ActionDeleteVersion permanently deletes versions and delete markers.
 	ActionDeleteVersion Actions = protocol.ActionDeleteVersion
-	// ActionAdminister sets the bucket's versioning, policy and lifecycle rules, which can expose or remove any object.
+	// ActionAdminister sets the bucket's versioning, policy, lifecycle rules and Object Lock, which can expose, remove or
+	// retain any object.
 	ActionAdminister Actions = protocol.ActionAdminister
-	// AllActions is the set of the actions above.
+	// ActionLock sets the retention and the legal hold of a version, also in a put. It needs cluster version 3.
+	ActionLock Actions = protocol.ActionLock
+	// ActionBypassGovernance lets a request that asks for it override governance retention. It needs cluster version 3.
+	ActionBypassGovernance Actions = protocol.ActionBypassGovernance
+	// AllActions is the set of the actions above. A key that is created below cluster version 3 lacks the last two.
 	AllActions Actions = protocol.AllActions
 )
 
 // actionNames is indexed by bit number.
-var actionNames = []string{"get", "list", "put", "delete", "configure", "delete-version", "administer"}
+var actionNames = []string{
+	"get", "list", "put", "delete", "configure", "delete-version", "administer", "lock", "bypass-governance",
+}
 
 // ParseActions is the inverse of [Actions.String], and takes "all" for [AllActions]. It ignores letter case and
 // spaces around a name.
@@ -82,6 +89,16 @@ func (g Grant) GetAllowedActions() Actions {
 	default:
 		return ActionGet | ActionList
 	}
+}
+
+// limitToVersion2 replaces AllActions with all actions of cluster version 2, which refuses the others.
+func limitToVersion2(grants []Grant) []Grant {
+	return convertSlice(grants, func(grant Grant) Grant {
+		if grant.Actions == AllActions {
+			grant.Actions = protocol.Version2Actions
+		}
+		return grant
+	})
 }
 
 func validateGrant(grant Grant) error {

@@ -20,6 +20,11 @@ func newLoggedString(name, value string) slog.Attr {
 	return slog.String(name, value[:min(len(value), maxLoggedValueBytes)])
 }
 
+func newLoggedJSON(name string, message proto.Message) slog.Attr {
+	encoded, _ := protocol.JSONMessage{Message: message}.MarshalJSON()
+	return newLoggedString(name, string(encoded))
+}
+
 // describeChange returns the attributes of a change and its caller. ctx is that of the caller's connection.
 func describeChange(ctx context.Context, operation string, details []slog.Attr) []slog.Attr {
 	attributes := append([]slog.Attr{slog.String("operation", operation)}, details...)
@@ -44,8 +49,7 @@ func (l *leadership) logAdminCall(ctx context.Context, methodName string, reques
 	}
 	var details []slog.Attr
 	if _, isSecret := request.(*protocol.SetRootKey); !isSecret {
-		arguments, _ := protocol.JSONMessage{Message: request.(proto.Message)}.MarshalJSON()
-		details = append(details, newLoggedString("arguments", string(arguments)))
+		details = append(details, newLoggedJSON("arguments", request.(proto.Message)))
 	}
 	l.logChange(ctx, methodName, err, details...)
 }
@@ -114,8 +118,17 @@ func describeMutation(mutation *protocol.Mutation) (operation string, details []
 		return "DeleteObject", describeBucket(m.DeleteObject.GetBucket(), newLoggedString("key", m.DeleteObject.GetKey()))
 	case *protocol.Mutation_DeleteVersion:
 		deletion := m.DeleteVersion
-		return "DeleteVersion", describeBucket(deletion.GetBucket(),
+		details = describeBucket(deletion.GetBucket(),
 			newLoggedString("key", deletion.GetKey()), newLoggedString("version_id", deletion.GetVersionId()))
+		if deletion.GetBypassesGovernance() {
+			details = append(details, slog.Bool("bypasses_governance", true))
+		}
+		return "DeleteVersion", details
+	case *protocol.Mutation_SetBucketLock:
+		return "SetBucketLock", describeBucket(m.SetBucketLock.GetBucket(),
+			newLoggedJSON("default_retention", m.SetBucketLock.GetDefaultRetention()))
+	case *protocol.Mutation_SetObjectLock:
+		return "SetObjectLock", describeBucket(m.SetObjectLock.GetBucket(), newLoggedJSON("arguments", m.SetObjectLock))
 	case *protocol.Mutation_SetBucketVersioning:
 		versioning := slog.String("versioning", m.SetBucketVersioning.GetVersioning().String())
 		return "SetBucketVersioning", describeBucket(m.SetBucketVersioning.GetBucket(), versioning)

@@ -31,6 +31,7 @@ func (c *coordinator) registerLeaderMethods() {
 	handleAdmin(c, protocol.MethodSetRepairRate, (*admin.Service).SetRepairRate)
 	handleAdmin(c, protocol.MethodRaiseClusterVersion, (*admin.Service).RaiseClusterVersion)
 	handleAdmin(c, protocol.MethodDismissVolumes, (*admin.Service).DismissVolumes)
+	handleAdmin(c, protocol.MethodRunLockOperation, (*admin.Service).RunLockOperation)
 
 	// An operator needs these while no volume runs. In a fenced cluster, they affect nothing that is in use. SetRootKey
 	// waits for the lease itself.

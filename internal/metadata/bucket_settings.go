@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/zalvora/zalstore/internal/metadata/state"
@@ -38,4 +39,15 @@ func (s *Store) ListLifecycleRevisions() map[string]uint64 {
 		}
 	}
 	return revisions
+}
+
+// ListSuspendedRemovals returns the sorted names of the buckets with protocol.BucketLock.IsSuspended. It reads no row.
+func (s *Store) ListSuspendedRemovals() (bucketNames []string) {
+	for name, settings := range s.current.Load().summary.bucketSettings.byName.Range {
+		if settings.(state.BucketSettings).HasSuspendedRemovals {
+			bucketNames = append(bucketNames, name.(string))
+		}
+	}
+	slices.Sort(bucketNames)
+	return bucketNames
 }

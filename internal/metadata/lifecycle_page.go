@@ -35,6 +35,7 @@ func (s *Store) ReadLifecyclePage(scan *LifecycleScan, confirmedUnixMillis int64
 		}}
 		r.slots = r.readSlotFilter()
 		b.namesKeptVersions = s.GetClusterVersion() >= protocol.ClusterVersion2
+		b.hasSuspendedRemovals = schema.GetBucket(r, scan.Bucket).GetDescription().GetLock().GetIsSuspended()
 		if scan.ID.GetTable() == schema.TableUploadListing {
 			b.readUploads()
 		} else {
@@ -53,6 +54,8 @@ type lifecyclePageBuilder struct {
 	page     LifecyclePage
 	// namesKeptVersions allows protocol.ExpireByRule.KeptVersionIds.
 	namesKeptVersions bool
+	// hasSuspendedRemovals means that Apply would refuse the expiry of a noncurrent object (R34).
+	hasSuspendedRemovals bool
 	keyProgress
 }
 
@@ -149,7 +152,10 @@ func (b *lifecyclePageBuilder) visitVersion(rowKey, value []byte) (hasRoom bool)
 		b.countVersion(&version)
 		return len(b.page.Transitions) < maxPageExpiryCount
 	}
-	expiry := b.findExpiry(&subject)
+	var expiry *protocol.ExpireByRule
+	if !b.hasSuspendedRemovals || version.IsLatest() || version.IsDeleteMarker {
+		expiry = b.findExpiry(&subject)
+	}
 	if expiry == nil || version.IsDeleteMarker {
 		b.countVersion(&version)
 	}

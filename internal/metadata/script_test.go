@@ -245,6 +245,8 @@ func (s *script) runPrepare(step *datadriven.TestData) (id string, outcome *prot
 	step.MaybeScanArgs(s.t, "if-match", &write.Condition.IfMatch)
 	for _, argument := range step.CmdArgs {
 		switch argument.Key {
+		case "hold":
+			write.Lock = &protocol.ObjectLock{HasLegalHold: true}
 		case "id":
 			prepare.TransactionId = protocol.TransactionID(parseID(s.t, argument.Vals[0]))
 		case "if-latest":

@@ -19,7 +19,7 @@ var settingExamples = map[string][]string{
 		`mutation{enable_feed{bucket:"photos"}}`, `mutation{enable_feed{bucket:"photos" retention_seconds:60}}`,
 	},
 	"disable_feed":    {`mutation{enable_feed{bucket:"photos"}}`, `mutation{disable_feed{bucket:"photos"}}`},
-	"create_bucket":   {`mutation{create_bucket{bucket:"videos"}}`},
+	"create_bucket":   {`mutation{create_bucket{bucket:"videos" enables_lock:true}}`},
 	"delete_bucket":   {`set_closed_bucket{bucket:"photos"}`, `mutation{delete_bucket{bucket:"photos"}}`},
 	"set_bucket_cors": {`mutation{set_bucket_cors{bucket:"photos" cors_configuration:"rules"}}`},
 	"set_bucket_policy": {
@@ -33,6 +33,11 @@ var settingExamples = map[string][]string{
 	"set_bucket_encryption":  {`mutation{set_bucket_encryption{bucket:"photos" encryption{blocks_customer_keys:true}}}`},
 	"set_ownership_controls": {`mutation{set_ownership_controls{bucket:"photos" is_deleted:true}}`},
 	"set_bucket_versioning":  {`mutation{set_bucket_versioning{bucket:"photos" versioning:VERSIONING_ENABLED}}`},
+	"set_bucket_lock": {
+		`mutation{set_bucket_versioning{bucket:"photos" versioning:VERSIONING_ENABLED}}`,
+		`mutation{set_bucket_lock{bucket:"photos" default_retention{mode:RETENTION_COMPLIANCE years:7}}}`,
+		`resume_removals{bucket:"photos"}`,
+	},
 	"set_lifecycle": {
 		`mutation{set_lifecycle{bucket:"photos" lifecycle{rules{id:"a" current_age_seconds:86400} is_suspended:true}}}`,
 		`mutation{set_lifecycle{bucket:"photos" lifecycle{rules{id:"b" current_age_seconds:86400}}}}`,

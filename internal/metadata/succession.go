@@ -24,8 +24,8 @@ func (s *Store) SelectUnusedGeneration() uint32 {
 
 // BeginSuccessor durably applies the first entry of a restored cluster to a store that no coordinator is running. The
 // entry aborts the in-doubt transactions, whose real outcome is lost, and suspends the lifecycle rules, which would act
-// on outdated tags and versions. It dismisses the volumes, so that the log shows which have yet to move. It
-// suspends a cell that has a cell list (R33).
+// on outdated tags and versions, and the removals under Object Lock (R34). It dismisses the volumes, so that the log
+// shows which have yet to move. It suspends a cell that has a cell list (R33).
 func (s *Store) BeginSuccessor(entry consensus.Entry, applied consensus.AppliedState) error {
 	var commands []*protocol.Command
 	for _, prepare := range s.ListInDoubt() {
@@ -43,7 +43,7 @@ func (s *Store) BeginSuccessor(entry consensus.Entry, applied consensus.AppliedS
 			commands = append(commands, &protocol.Command{Operation: dismissal})
 		}
 	}
-	if s.GetLifecycleRevision() > 0 {
+	if s.GetLifecycleRevision() > 0 || entry.ClusterVersion >= protocol.ClusterVersion3 {
 		suspension := &protocol.Command_SuspendLifecycles{SuspendLifecycles: &protocol.SuspendLifecycles{}}
 		commands = append(commands, &protocol.Command{Operation: suspension})
 	}

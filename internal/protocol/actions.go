@@ -9,6 +9,10 @@ const (
 	ActionConfigure
 	ActionDeleteVersion
 	ActionAdminister
+	ActionLock
+	ActionBypassGovernance
 
 	AllActions = 1<<iota - 1
+	// Version2Actions holds the actions that cluster versions 1 and 2 allow.
+	Version2Actions = ActionLock - 1
 )

@@ -51,6 +51,8 @@ type ClusterStatus struct {
 	Gateways []*GatewayStatus `protobuf:"bytes,80,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// The buckets whose lifecycle rules are suspended.
 	SuspendedLifecycles []string `protobuf:"bytes,90,rep,name=suspended_lifecycles,json=suspendedLifecycles,proto3" json:"suspended_lifecycles,omitempty"`
+	// The buckets with BucketLock.is_suspended.
+	SuspendedRemovals []string `protobuf:"bytes,170,rep,name=suspended_removals,json=suspendedRemovals,proto3" json:"suspended_removals,omitempty"`
 	// The names of the volumes for whose marks the lifecycle rules wait (R20).
 	UncheckedVolumes []string      `protobuf:"bytes,95,rep,name=unchecked_volumes,json=uncheckedVolumes,proto3" json:"unchecked_volumes,omitempty"`
 	Stripes          *StripeStatus `protobuf:"bytes,45,opt,name=stripes,proto3" json:"stripes,omitempty"`
@@ -217,6 +219,13 @@ func (x *ClusterStatus) GetGateways() []*GatewayStatus {
 func (x *ClusterStatus) GetSuspendedLifecycles() []string {
 	if x != nil {
 		return x.SuspendedLifecycles
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetSuspendedRemovals() []string {
+	if x != nil {
+		return x.SuspendedRemovals
 	}
 	return nil
 }
@@ -1731,7 +1740,7 @@ var File_internal_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a internal/protocol/commands.proto\x1a#internal/protocol/coordinator.proto\x1a\"internal/protocol/encryption.proto\x1a#internal/protocol/state_check.proto\x1a\x1finternal/protocol/stripes.proto\x1a\x1dinternal/protocol/types.proto\"\xbb\a\n" +
+	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a internal/protocol/commands.proto\x1a#internal/protocol/coordinator.proto\x1a\"internal/protocol/encryption.proto\x1a#internal/protocol/state_check.proto\x1a\x1finternal/protocol/stripes.proto\x1a\x1dinternal/protocol/types.proto\"\xeb\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1757,7 +1766,8 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"encryption\x18< \x01(\v2\x1d.zalstore.v1.EncryptionStatusR\n" +
 	"encryption\x126\n" +
 	"\bgateways\x18P \x03(\v2\x1a.zalstore.v1.GatewayStatusR\bgateways\x121\n" +
-	"\x14suspended_lifecycles\x18Z \x03(\tR\x13suspendedLifecycles\x12+\n" +
+	"\x14suspended_lifecycles\x18Z \x03(\tR\x13suspendedLifecycles\x12.\n" +
+	"\x12suspended_removals\x18\xaa\x01 \x03(\tR\x11suspendedRemovals\x12+\n" +
 	"\x11unchecked_volumes\x18_ \x03(\tR\x10uncheckedVolumes\x123\n" +
 	"\astripes\x18- \x01(\v2\x19.zalstore.v1.StripeStatusR\astripes\"\x9c\x02\n" +
 	"\rGatewayReport\x12\x12\n" +

@@ -72,6 +72,11 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 		copy(tmpContainer, rhs)
 		r.SuspendedLifecycles = tmpContainer
 	}
+	if rhs := m.SuspendedRemovals; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SuspendedRemovals = tmpContainer
+	}
 	if rhs := m.UncheckedVolumes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -630,6 +635,15 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 	}
 	for i, vx := range this.UncheckedVolumes {
 		vy := that.UncheckedVolumes[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.SuspendedRemovals) != len(that.SuspendedRemovals) {
+		return false
+	}
+	for i, vx := range this.SuspendedRemovals {
+		vy := that.SuspendedRemovals[i]
 		if vx != vy {
 			return false
 		}
@@ -1296,6 +1310,17 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SuspendedRemovals) > 0 {
+		for iNdEx := len(m.SuspendedRemovals) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SuspendedRemovals[iNdEx])
+			copy(dAtA[i:], m.SuspendedRemovals[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SuspendedRemovals[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0xd2
+		}
 	}
 	if len(m.UncheckedVolumes) > 0 {
 		for iNdEx := len(m.UncheckedVolumes) - 1; iNdEx >= 0; iNdEx-- {
@@ -2939,6 +2964,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.SuspendedRemovals) > 0 {
+		for _, s := range m.SuspendedRemovals {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4045,6 +4076,38 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.UncheckedVolumes = append(m.UncheckedVolumes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendedRemovals", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SuspendedRemovals = append(m.SuspendedRemovals, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -101,6 +101,8 @@ type Command struct {
 	//	*Command_ExpireByRule
 	//	*Command_SetLifecycleProgress
 	//	*Command_SuspendLifecycles
+	//	*Command_ResumeRemovals
+	//	*Command_DiscardLostVersion
 	//	*Command_Move
 	//	*Command_Import
 	//	*Command_UpdateCellRecord
@@ -400,6 +402,24 @@ func (x *Command) GetSuspendLifecycles() *SuspendLifecycles {
 	return nil
 }
 
+func (x *Command) GetResumeRemovals() *ResumeRemovals {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ResumeRemovals); ok {
+			return x.ResumeRemovals
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDiscardLostVersion() *DiscardLostVersion {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_DiscardLostVersion); ok {
+			return x.DiscardLostVersion
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetMove() *MoveCommand {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_Move); ok {
@@ -638,6 +658,14 @@ type Command_SuspendLifecycles struct {
 	SuspendLifecycles *SuspendLifecycles `protobuf:"bytes,92,opt,name=suspend_lifecycles,json=suspendLifecycles,proto3,oneof"`
 }
 
+type Command_ResumeRemovals struct {
+	ResumeRemovals *ResumeRemovals `protobuf:"bytes,170,opt,name=resume_removals,json=resumeRemovals,proto3,oneof"`
+}
+
+type Command_DiscardLostVersion struct {
+	DiscardLostVersion *DiscardLostVersion `protobuf:"bytes,171,opt,name=discard_lost_version,json=discardLostVersion,proto3,oneof"`
+}
+
 type Command_Move struct {
 	Move *MoveCommand `protobuf:"bytes,100,opt,name=move,proto3,oneof"`
 }
@@ -748,6 +776,10 @@ func (*Command_SetLifecycleProgress) isCommand_Operation() {}
 
 func (*Command_SuspendLifecycles) isCommand_Operation() {}
 
+func (*Command_ResumeRemovals) isCommand_Operation() {}
+
+func (*Command_DiscardLostVersion) isCommand_Operation() {}
+
 func (*Command_Move) isCommand_Operation() {}
 
 func (*Command_Import) isCommand_Operation() {}
@@ -788,7 +820,8 @@ type ChunkWrite struct {
 	Condition *Condition `protobuf:"bytes,6,opt,name=condition,proto3" json:"condition,omitempty"`
 	Digests   *Digests   `protobuf:"bytes,7,opt,name=digests,proto3" json:"digests,omitempty"`
 	// Sets Outcome.object, for a request whose repetition may carry other content.
-	DescribesObject bool `protobuf:"varint,8,opt,name=describes_object,json=describesObject,proto3" json:"describes_object,omitempty"`
+	DescribesObject bool        `protobuf:"varint,8,opt,name=describes_object,json=describesObject,proto3" json:"describes_object,omitempty"`
+	Lock            *ObjectLock `protobuf:"bytes,170,opt,name=lock,proto3" json:"lock,omitempty"`
 	// As in Chunk, for any owner.
 	Encryption []byte `protobuf:"bytes,15,opt,name=encryption,proto3" json:"encryption,omitempty"`
 	// As in Mutation.
@@ -883,6 +916,13 @@ func (x *ChunkWrite) GetDescribesObject() bool {
 		return x.DescribesObject
 	}
 	return false
+}
+
+func (x *ChunkWrite) GetLock() *ObjectLock {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
 }
 
 func (x *ChunkWrite) GetEncryption() []byte {
@@ -2212,7 +2252,7 @@ var File_internal_protocol_commands_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/cells.proto\x1a\"internal/protocol/encryption.proto\x1a!internal/protocol/lifecycle.proto\x1a\x1dinternal/protocol/moves.proto\x1a!internal/protocol/mutations.proto\x1a\x1finternal/protocol/stripes.proto\x1a\x1dinternal/protocol/types.proto\"\xc6\x15\n" +
+	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/cells.proto\x1a\"internal/protocol/encryption.proto\x1a!internal/protocol/lifecycle.proto\x1a\x1dinternal/protocol/moves.proto\x1a!internal/protocol/mutations.proto\x1a#internal/protocol/object_lock.proto\x1a\x1finternal/protocol/stripes.proto\x1a\x1dinternal/protocol/types.proto\"\xe5\x16\n" +
 	"\aCommand\x120\n" +
 	"\aprepare\x18\x01 \x01(\v2\x14.zalstore.v1.PrepareH\x00R\aprepare\x12-\n" +
 	"\x06commit\x18\x02 \x01(\v2\x13.zalstore.v1.CommitH\x00R\x06commit\x12*\n" +
@@ -2244,7 +2284,9 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x12advance_byte_count\x18P \x01(\v2\x1d.zalstore.v1.AdvanceByteCountH\x00R\x10advanceByteCount\x12A\n" +
 	"\x0eexpire_by_rule\x18Z \x01(\v2\x19.zalstore.v1.ExpireByRuleH\x00R\fexpireByRule\x12Y\n" +
 	"\x16set_lifecycle_progress\x18[ \x01(\v2!.zalstore.v1.SetLifecycleProgressH\x00R\x14setLifecycleProgress\x12O\n" +
-	"\x12suspend_lifecycles\x18\\ \x01(\v2\x1e.zalstore.v1.SuspendLifecyclesH\x00R\x11suspendLifecycles\x12.\n" +
+	"\x12suspend_lifecycles\x18\\ \x01(\v2\x1e.zalstore.v1.SuspendLifecyclesH\x00R\x11suspendLifecycles\x12G\n" +
+	"\x0fresume_removals\x18\xaa\x01 \x01(\v2\x1b.zalstore.v1.ResumeRemovalsH\x00R\x0eresumeRemovals\x12T\n" +
+	"\x14discard_lost_version\x18\xab\x01 \x01(\v2\x1f.zalstore.v1.DiscardLostVersionH\x00R\x12discardLostVersion\x12.\n" +
 	"\x04move\x18d \x01(\v2\x18.zalstore.v1.MoveCommandH\x00R\x04move\x124\n" +
 	"\x06import\x18e \x01(\v2\x1a.zalstore.v1.ImportCommandH\x00R\x06import\x12N\n" +
 	"\x12update_cell_record\x18\x8c\x01 \x01(\v2\x1d.zalstore.v1.UpdateCellRecordH\x00R\x10updateCellRecord\x12G\n" +
@@ -2262,7 +2304,7 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\fresume_slots\x18\x96\x01 \x01(\v2\x18.zalstore.v1.ResumeSlotsH\x00R\vresumeSlots\x128\n" +
 	"\n" +
 	"begin_drop\x18\x97\x01 \x01(\v2\x16.zalstore.v1.BeginDropH\x00R\tbeginDropB\v\n" +
-	"\toperation\"\xd6\x03\n" +
+	"\toperation\"\x84\x04\n" +
 	"\n" +
 	"ChunkWrite\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.zalstore.v1.RequestR\arequest\x12(\n" +
@@ -2272,7 +2314,8 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\aheaders\x18\x05 \x03(\v2\x13.zalstore.v1.HeaderR\aheaders\x124\n" +
 	"\tcondition\x18\x06 \x01(\v2\x16.zalstore.v1.ConditionR\tcondition\x12.\n" +
 	"\adigests\x18\a \x01(\v2\x14.zalstore.v1.DigestsR\adigests\x12)\n" +
-	"\x10describes_object\x18\b \x01(\bR\x0fdescribesObject\x12\x1e\n" +
+	"\x10describes_object\x18\b \x01(\bR\x0fdescribesObject\x12,\n" +
+	"\x04lock\x18\xaa\x01 \x01(\v2\x17.zalstore.v1.ObjectLockR\x04lock\x12\x1e\n" +
 	"\n" +
 	"encryption\x18\x0f \x01(\fR\n" +
 	"encryption\x12*\n" +
@@ -2430,34 +2473,37 @@ var file_internal_protocol_commands_proto_goTypes = []any{
 	(*ExpireByRule)(nil),         // 29: zalstore.v1.ExpireByRule
 	(*SetLifecycleProgress)(nil), // 30: zalstore.v1.SetLifecycleProgress
 	(*SuspendLifecycles)(nil),    // 31: zalstore.v1.SuspendLifecycles
-	(*MoveCommand)(nil),          // 32: zalstore.v1.MoveCommand
-	(*ImportCommand)(nil),        // 33: zalstore.v1.ImportCommand
-	(*UpdateCellRecord)(nil),     // 34: zalstore.v1.UpdateCellRecord
-	(*DeliverSetting)(nil),       // 35: zalstore.v1.DeliverSetting
-	(*ConfirmSettings)(nil),      // 36: zalstore.v1.ConfirmSettings
-	(*SetClosedBucket)(nil),      // 37: zalstore.v1.SetClosedBucket
-	(*AddRevocations)(nil),       // 38: zalstore.v1.AddRevocations
-	(*JoinCells)(nil),            // 39: zalstore.v1.JoinCells
-	(*SuspendCell)(nil),          // 40: zalstore.v1.SuspendCell
-	(*FenceMoves)(nil),           // 41: zalstore.v1.FenceMoves
-	(*ReplaceSettings)(nil),      // 42: zalstore.v1.ReplaceSettings
-	(*PurgeBucket)(nil),          // 43: zalstore.v1.PurgeBucket
-	(*ResumeSlots)(nil),          // 44: zalstore.v1.ResumeSlots
-	(*BeginDrop)(nil),            // 45: zalstore.v1.BeginDrop
-	(*Request)(nil),              // 46: zalstore.v1.Request
-	(*Owner)(nil),                // 47: zalstore.v1.Owner
-	(*Header)(nil),               // 48: zalstore.v1.Header
-	(*Condition)(nil),            // 49: zalstore.v1.Condition
-	(*Digests)(nil),              // 50: zalstore.v1.Digests
-	(*ImportedChunk)(nil),        // 51: zalstore.v1.ImportedChunk
-	(*Replica)(nil),              // 52: zalstore.v1.Replica
-	(*Conversion)(nil),           // 53: zalstore.v1.Conversion
-	(*Vote)(nil),                 // 54: zalstore.v1.Vote
-	(*StripeVerification)(nil),   // 55: zalstore.v1.StripeVerification
-	(*DirectoryLocation)(nil),    // 56: zalstore.v1.DirectoryLocation
-	(VolumeState)(0),             // 57: zalstore.v1.VolumeState
-	(*OwnedReplica)(nil),         // 58: zalstore.v1.OwnedReplica
-	(*Mark)(nil),                 // 59: zalstore.v1.Mark
+	(*ResumeRemovals)(nil),       // 32: zalstore.v1.ResumeRemovals
+	(*DiscardLostVersion)(nil),   // 33: zalstore.v1.DiscardLostVersion
+	(*MoveCommand)(nil),          // 34: zalstore.v1.MoveCommand
+	(*ImportCommand)(nil),        // 35: zalstore.v1.ImportCommand
+	(*UpdateCellRecord)(nil),     // 36: zalstore.v1.UpdateCellRecord
+	(*DeliverSetting)(nil),       // 37: zalstore.v1.DeliverSetting
+	(*ConfirmSettings)(nil),      // 38: zalstore.v1.ConfirmSettings
+	(*SetClosedBucket)(nil),      // 39: zalstore.v1.SetClosedBucket
+	(*AddRevocations)(nil),       // 40: zalstore.v1.AddRevocations
+	(*JoinCells)(nil),            // 41: zalstore.v1.JoinCells
+	(*SuspendCell)(nil),          // 42: zalstore.v1.SuspendCell
+	(*FenceMoves)(nil),           // 43: zalstore.v1.FenceMoves
+	(*ReplaceSettings)(nil),      // 44: zalstore.v1.ReplaceSettings
+	(*PurgeBucket)(nil),          // 45: zalstore.v1.PurgeBucket
+	(*ResumeSlots)(nil),          // 46: zalstore.v1.ResumeSlots
+	(*BeginDrop)(nil),            // 47: zalstore.v1.BeginDrop
+	(*Request)(nil),              // 48: zalstore.v1.Request
+	(*Owner)(nil),                // 49: zalstore.v1.Owner
+	(*Header)(nil),               // 50: zalstore.v1.Header
+	(*Condition)(nil),            // 51: zalstore.v1.Condition
+	(*Digests)(nil),              // 52: zalstore.v1.Digests
+	(*ObjectLock)(nil),           // 53: zalstore.v1.ObjectLock
+	(*ImportedChunk)(nil),        // 54: zalstore.v1.ImportedChunk
+	(*Replica)(nil),              // 55: zalstore.v1.Replica
+	(*Conversion)(nil),           // 56: zalstore.v1.Conversion
+	(*Vote)(nil),                 // 57: zalstore.v1.Vote
+	(*StripeVerification)(nil),   // 58: zalstore.v1.StripeVerification
+	(*DirectoryLocation)(nil),    // 59: zalstore.v1.DirectoryLocation
+	(VolumeState)(0),             // 60: zalstore.v1.VolumeState
+	(*OwnedReplica)(nil),         // 61: zalstore.v1.OwnedReplica
+	(*Mark)(nil),                 // 62: zalstore.v1.Mark
 }
 var file_internal_protocol_commands_proto_depIdxs = []int32{
 	3,  // 0: zalstore.v1.Command.prepare:type_name -> zalstore.v1.Prepare
@@ -2487,46 +2533,49 @@ var file_internal_protocol_commands_proto_depIdxs = []int32{
 	29, // 24: zalstore.v1.Command.expire_by_rule:type_name -> zalstore.v1.ExpireByRule
 	30, // 25: zalstore.v1.Command.set_lifecycle_progress:type_name -> zalstore.v1.SetLifecycleProgress
 	31, // 26: zalstore.v1.Command.suspend_lifecycles:type_name -> zalstore.v1.SuspendLifecycles
-	32, // 27: zalstore.v1.Command.move:type_name -> zalstore.v1.MoveCommand
-	33, // 28: zalstore.v1.Command.import:type_name -> zalstore.v1.ImportCommand
-	34, // 29: zalstore.v1.Command.update_cell_record:type_name -> zalstore.v1.UpdateCellRecord
-	35, // 30: zalstore.v1.Command.deliver_setting:type_name -> zalstore.v1.DeliverSetting
-	36, // 31: zalstore.v1.Command.confirm_settings:type_name -> zalstore.v1.ConfirmSettings
-	37, // 32: zalstore.v1.Command.set_closed_bucket:type_name -> zalstore.v1.SetClosedBucket
-	38, // 33: zalstore.v1.Command.add_revocations:type_name -> zalstore.v1.AddRevocations
-	39, // 34: zalstore.v1.Command.join_cells:type_name -> zalstore.v1.JoinCells
-	40, // 35: zalstore.v1.Command.suspend_cell:type_name -> zalstore.v1.SuspendCell
-	41, // 36: zalstore.v1.Command.fence_moves:type_name -> zalstore.v1.FenceMoves
-	42, // 37: zalstore.v1.Command.replace_settings:type_name -> zalstore.v1.ReplaceSettings
-	43, // 38: zalstore.v1.Command.purge_bucket:type_name -> zalstore.v1.PurgeBucket
-	44, // 39: zalstore.v1.Command.resume_slots:type_name -> zalstore.v1.ResumeSlots
-	45, // 40: zalstore.v1.Command.begin_drop:type_name -> zalstore.v1.BeginDrop
-	46, // 41: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
-	47, // 42: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
-	48, // 43: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
-	49, // 44: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
-	50, // 45: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
-	51, // 46: zalstore.v1.ChunkWrite.import:type_name -> zalstore.v1.ImportedChunk
-	2,  // 47: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
-	52, // 48: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
-	53, // 49: zalstore.v1.Prepare.conversion:type_name -> zalstore.v1.Conversion
-	54, // 50: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
-	46, // 51: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
-	55, // 52: zalstore.v1.Commit.verification:type_name -> zalstore.v1.StripeVerification
-	56, // 53: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
-	57, // 54: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
-	58, // 55: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
-	59, // 56: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
-	59, // 57: zalstore.v1.RecordBackup.mark:type_name -> zalstore.v1.Mark
-	0,  // 58: zalstore.v1.ScanProgress.scan:type_name -> zalstore.v1.Scan
-	20, // 59: zalstore.v1.ScanProgress.cursor:type_name -> zalstore.v1.ScanPosition
-	21, // 60: zalstore.v1.ScanProgress.jobs:type_name -> zalstore.v1.ScanJobProgress
-	20, // 61: zalstore.v1.ScanJobProgress.end:type_name -> zalstore.v1.ScanPosition
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	32, // 27: zalstore.v1.Command.resume_removals:type_name -> zalstore.v1.ResumeRemovals
+	33, // 28: zalstore.v1.Command.discard_lost_version:type_name -> zalstore.v1.DiscardLostVersion
+	34, // 29: zalstore.v1.Command.move:type_name -> zalstore.v1.MoveCommand
+	35, // 30: zalstore.v1.Command.import:type_name -> zalstore.v1.ImportCommand
+	36, // 31: zalstore.v1.Command.update_cell_record:type_name -> zalstore.v1.UpdateCellRecord
+	37, // 32: zalstore.v1.Command.deliver_setting:type_name -> zalstore.v1.DeliverSetting
+	38, // 33: zalstore.v1.Command.confirm_settings:type_name -> zalstore.v1.ConfirmSettings
+	39, // 34: zalstore.v1.Command.set_closed_bucket:type_name -> zalstore.v1.SetClosedBucket
+	40, // 35: zalstore.v1.Command.add_revocations:type_name -> zalstore.v1.AddRevocations
+	41, // 36: zalstore.v1.Command.join_cells:type_name -> zalstore.v1.JoinCells
+	42, // 37: zalstore.v1.Command.suspend_cell:type_name -> zalstore.v1.SuspendCell
+	43, // 38: zalstore.v1.Command.fence_moves:type_name -> zalstore.v1.FenceMoves
+	44, // 39: zalstore.v1.Command.replace_settings:type_name -> zalstore.v1.ReplaceSettings
+	45, // 40: zalstore.v1.Command.purge_bucket:type_name -> zalstore.v1.PurgeBucket
+	46, // 41: zalstore.v1.Command.resume_slots:type_name -> zalstore.v1.ResumeSlots
+	47, // 42: zalstore.v1.Command.begin_drop:type_name -> zalstore.v1.BeginDrop
+	48, // 43: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
+	49, // 44: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
+	50, // 45: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
+	51, // 46: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
+	52, // 47: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
+	53, // 48: zalstore.v1.ChunkWrite.lock:type_name -> zalstore.v1.ObjectLock
+	54, // 49: zalstore.v1.ChunkWrite.import:type_name -> zalstore.v1.ImportedChunk
+	2,  // 50: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
+	55, // 51: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
+	56, // 52: zalstore.v1.Prepare.conversion:type_name -> zalstore.v1.Conversion
+	57, // 53: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
+	48, // 54: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
+	58, // 55: zalstore.v1.Commit.verification:type_name -> zalstore.v1.StripeVerification
+	59, // 56: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
+	60, // 57: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
+	61, // 58: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
+	62, // 59: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
+	62, // 60: zalstore.v1.RecordBackup.mark:type_name -> zalstore.v1.Mark
+	0,  // 61: zalstore.v1.ScanProgress.scan:type_name -> zalstore.v1.Scan
+	20, // 62: zalstore.v1.ScanProgress.cursor:type_name -> zalstore.v1.ScanPosition
+	21, // 63: zalstore.v1.ScanProgress.jobs:type_name -> zalstore.v1.ScanJobProgress
+	20, // 64: zalstore.v1.ScanJobProgress.end:type_name -> zalstore.v1.ScanPosition
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_commands_proto_init() }
@@ -2539,6 +2588,7 @@ func file_internal_protocol_commands_proto_init() {
 	file_internal_protocol_lifecycle_proto_init()
 	file_internal_protocol_moves_proto_init()
 	file_internal_protocol_mutations_proto_init()
+	file_internal_protocol_object_lock_proto_init()
 	file_internal_protocol_stripes_proto_init()
 	file_internal_protocol_types_proto_init()
 	file_internal_protocol_commands_proto_msgTypes[0].OneofWrappers = []any{
@@ -2569,6 +2619,8 @@ func file_internal_protocol_commands_proto_init() {
 		(*Command_ExpireByRule)(nil),
 		(*Command_SetLifecycleProgress)(nil),
 		(*Command_SuspendLifecycles)(nil),
+		(*Command_ResumeRemovals)(nil),
+		(*Command_DiscardLostVersion)(nil),
 		(*Command_Move)(nil),
 		(*Command_Import)(nil),
 		(*Command_UpdateCellRecord)(nil),

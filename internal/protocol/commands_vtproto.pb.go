@@ -283,6 +283,24 @@ func (m *Command_SuspendLifecycles) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_ResumeRemovals) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_ResumeRemovals)(nil)
+	}
+	r := new(Command_ResumeRemovals)
+	r.ResumeRemovals = m.ResumeRemovals.CloneVT()
+	return r
+}
+
+func (m *Command_DiscardLostVersion) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_DiscardLostVersion)(nil)
+	}
+	r := new(Command_DiscardLostVersion)
+	r.DiscardLostVersion = m.DiscardLostVersion.CloneVT()
+	return r
+}
+
 func (m *Command_Move) CloneVT() isCommand_Operation {
 	if m == nil {
 		return (*Command_Move)(nil)
@@ -421,6 +439,7 @@ func (m *ChunkWrite) CloneVT() *ChunkWrite {
 	r.Condition = m.Condition.CloneVT()
 	r.Digests = m.Digests.CloneVT()
 	r.DescribesObject = m.DescribesObject
+	r.Lock = m.Lock.CloneVT()
 	r.SourceVersionId = m.SourceVersionId
 	r.Import = m.Import.CloneVT()
 	if rhs := m.Headers; rhs != nil {
@@ -1940,6 +1959,56 @@ func (this *Command_BeginDrop) EqualVT(thatIface isCommand_Operation) bool {
 	return true
 }
 
+func (this *Command_ResumeRemovals) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_ResumeRemovals)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ResumeRemovals, that.ResumeRemovals; p != q {
+		if p == nil {
+			p = &ResumeRemovals{}
+		}
+		if q == nil {
+			q = &ResumeRemovals{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_DiscardLostVersion) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_DiscardLostVersion)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.DiscardLostVersion, that.DiscardLostVersion; p != q {
+		if p == nil {
+			p = &DiscardLostVersion{}
+		}
+		if q == nil {
+			q = &DiscardLostVersion{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *ChunkWrite) EqualVT(that *ChunkWrite) bool {
 	if this == that {
 		return true
@@ -1991,6 +2060,9 @@ func (this *ChunkWrite) EqualVT(that *ChunkWrite) bool {
 		return false
 	}
 	if !this.Import.EqualVT(that.Import) {
+		return false
+	}
+	if !this.Lock.EqualVT(that.Lock) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3465,6 +3537,48 @@ func (m *Command_BeginDrop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_ResumeRemovals) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ResumeRemovals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ResumeRemovals != nil {
+		size, err := m.ResumeRemovals.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_DiscardLostVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_DiscardLostVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.DiscardLostVersion != nil {
+		size, err := m.DiscardLostVersion.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xda
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ChunkWrite) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3494,6 +3608,18 @@ func (m *ChunkWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lock != nil {
+		size, err := m.Lock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.Import != nil {
 		size, err := m.Import.MarshalToSizedBufferVT(dAtA[:i])
@@ -5283,6 +5409,30 @@ func (m *Command_BeginDrop) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_ResumeRemovals) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ResumeRemovals != nil {
+		l = m.ResumeRemovals.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_DiscardLostVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.DiscardLostVersion != nil {
+		l = m.DiscardLostVersion.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *ChunkWrite) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5330,6 +5480,10 @@ func (m *ChunkWrite) SizeVT() (n int) {
 	}
 	if m.Import != nil {
 		l = m.Import.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Lock != nil {
+		l = m.Lock.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -7491,6 +7645,88 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Command_BeginDrop{BeginDrop: v}
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeRemovals", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_ResumeRemovals); ok {
+				if err := oneof.ResumeRemovals.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ResumeRemovals{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_ResumeRemovals{ResumeRemovals: v}
+			}
+			iNdEx = postIndex
+		case 171:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardLostVersion", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_DiscardLostVersion); ok {
+				if err := oneof.DiscardLostVersion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &DiscardLostVersion{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_DiscardLostVersion{DiscardLostVersion: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7868,6 +8104,42 @@ func (m *ChunkWrite) UnmarshalVT(dAtA []byte) error {
 				m.Import = &ImportedChunk{}
 			}
 			if err := m.Import.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Lock == nil {
+				m.Lock = &ObjectLock{}
+			}
+			if err := m.Lock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

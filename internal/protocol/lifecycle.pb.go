@@ -471,7 +471,7 @@ func (x *GetLifecycleRequest) GetBucket() string {
 	return ""
 }
 
-// SuspendLifecycles suspends the lifecycle of every bucket.
+// SuspendLifecycles suspends the lifecycle of every bucket, and the removals in those with Object Lock.
 type SuspendLifecycles struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields

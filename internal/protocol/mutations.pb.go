@@ -50,6 +50,8 @@ type Mutation struct {
 	//	*Mutation_SetObjectTags
 	//	*Mutation_SetBucketVersioning
 	//	*Mutation_DeleteVersion
+	//	*Mutation_SetBucketLock
+	//	*Mutation_SetObjectLock
 	//	*Mutation_EnableFeed
 	//	*Mutation_DisableFeed
 	//	*Mutation_SetLifecycle
@@ -311,6 +313,24 @@ func (x *Mutation) GetDeleteVersion() *DeleteVersion {
 	return nil
 }
 
+func (x *Mutation) GetSetBucketLock() *SetBucketLock {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_SetBucketLock); ok {
+			return x.SetBucketLock
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetSetObjectLock() *SetObjectLock {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_SetObjectLock); ok {
+			return x.SetObjectLock
+		}
+	}
+	return nil
+}
+
 func (x *Mutation) GetEnableFeed() *EnableFeed {
 	if x != nil {
 		if x, ok := x.Operation.(*Mutation_EnableFeed); ok {
@@ -441,6 +461,14 @@ type Mutation_DeleteVersion struct {
 	DeleteVersion *DeleteVersion `protobuf:"bytes,20,opt,name=delete_version,json=deleteVersion,proto3,oneof"`
 }
 
+type Mutation_SetBucketLock struct {
+	SetBucketLock *SetBucketLock `protobuf:"bytes,170,opt,name=set_bucket_lock,json=setBucketLock,proto3,oneof"`
+}
+
+type Mutation_SetObjectLock struct {
+	SetObjectLock *SetObjectLock `protobuf:"bytes,171,opt,name=set_object_lock,json=setObjectLock,proto3,oneof"`
+}
+
 type Mutation_EnableFeed struct {
 	EnableFeed *EnableFeed `protobuf:"bytes,40,opt,name=enable_feed,json=enableFeed,proto3,oneof"`
 }
@@ -498,6 +526,10 @@ func (*Mutation_SetObjectTags) isMutation_Operation() {}
 func (*Mutation_SetBucketVersioning) isMutation_Operation() {}
 
 func (*Mutation_DeleteVersion) isMutation_Operation() {}
+
+func (*Mutation_SetBucketLock) isMutation_Operation() {}
+
+func (*Mutation_SetObjectLock) isMutation_Operation() {}
 
 func (*Mutation_EnableFeed) isMutation_Operation() {}
 
@@ -652,9 +684,11 @@ func (x *Outcome) GetSlotPlusOne() uint32 {
 }
 
 type CreateBucket struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Tags          []*BucketTag           `protobuf:"bytes,193,rep,name=tags,proto3" json:"tags,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// Also enables versioning.
+	EnablesLock   bool         `protobuf:"varint,170,opt,name=enables_lock,json=enablesLock,proto3" json:"enables_lock,omitempty"`
+	Tags          []*BucketTag `protobuf:"bytes,193,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -694,6 +728,13 @@ func (x *CreateBucket) GetBucket() string {
 		return x.Bucket
 	}
 	return ""
+}
+
+func (x *CreateBucket) GetEnablesLock() bool {
+	if x != nil {
+		return x.EnablesLock
+	}
+	return false
 }
 
 func (x *CreateBucket) GetTags() []*BucketTag {
@@ -923,6 +964,7 @@ type PutEmptyObject struct {
 	Digests       *Digests               `protobuf:"bytes,3,opt,name=digests,proto3" json:"digests,omitempty"`
 	Headers       []*Header              `protobuf:"bytes,4,rep,name=headers,proto3" json:"headers,omitempty"`
 	Condition     *Condition             `protobuf:"bytes,5,opt,name=condition,proto3" json:"condition,omitempty"`
+	Lock          *ObjectLock            `protobuf:"bytes,170,opt,name=lock,proto3" json:"lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -988,6 +1030,13 @@ func (x *PutEmptyObject) GetHeaders() []*Header {
 func (x *PutEmptyObject) GetCondition() *Condition {
 	if x != nil {
 		return x.Condition
+	}
+	return nil
+}
+
+func (x *PutEmptyObject) GetLock() *ObjectLock {
+	if x != nil {
+		return x.Lock
 	}
 	return nil
 }
@@ -1066,9 +1115,10 @@ type DeleteVersion struct {
 	// Refuses the command unless the bucket has VERSIONING_UNSET, for a caller who may not destroy history.
 	IfUnversioned bool `protobuf:"varint,5,opt,name=if_unversioned,json=ifUnversioned,proto3" json:"if_unversioned,omitempty"`
 	// If not 0, the Object.version that the next older version must have, so that no other one is promoted.
-	IfOlderVersion uint64 `protobuf:"fixed64,6,opt,name=if_older_version,json=ifOlderVersion,proto3" json:"if_older_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	IfOlderVersion     uint64 `protobuf:"fixed64,6,opt,name=if_older_version,json=ifOlderVersion,proto3" json:"if_older_version,omitempty"`
+	BypassesGovernance bool   `protobuf:"varint,170,opt,name=bypasses_governance,json=bypassesGovernance,proto3" json:"bypasses_governance,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DeleteVersion) Reset() {
@@ -1141,6 +1191,13 @@ func (x *DeleteVersion) GetIfOlderVersion() uint64 {
 		return x.IfOlderVersion
 	}
 	return 0
+}
+
+func (x *DeleteVersion) GetBypassesGovernance() bool {
+	if x != nil {
+		return x.BypassesGovernance
+	}
+	return false
 }
 
 // SetObjectTags replaces the TagsHeader of a version, and keeps that version and its date.
@@ -1828,7 +1885,7 @@ var File_internal_protocol_mutations_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/mutations.proto\x12\vzalstore.v1\x1a)internal/protocol/bucket_attributes.proto\x1a\x1cinternal/protocol/feed.proto\x1a!internal/protocol/lifecycle.proto\x1a\x1dinternal/protocol/types.proto\"\x9d\x0f\n" +
+	"!internal/protocol/mutations.proto\x12\vzalstore.v1\x1a)internal/protocol/bucket_attributes.proto\x1a\x1cinternal/protocol/feed.proto\x1a!internal/protocol/lifecycle.proto\x1a#internal/protocol/object_lock.proto\x1a\x1dinternal/protocol/types.proto\"\xab\x10\n" +
 	"\bMutation\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.zalstore.v1.RequestR\arequest\x12@\n" +
 	"\rcreate_bucket\x18\x02 \x01(\v2\x19.zalstore.v1.CreateBucketH\x00R\fcreateBucket\x12@\n" +
@@ -1858,7 +1915,9 @@ const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"\x16set_ownership_controls\x18\xc4\x01 \x01(\v2!.zalstore.v1.SetOwnershipControlsH\x00R\x14setOwnershipControls\x12D\n" +
 	"\x0fset_object_tags\x18\x12 \x01(\v2\x1a.zalstore.v1.SetObjectTagsH\x00R\rsetObjectTags\x12V\n" +
 	"\x15set_bucket_versioning\x18\x13 \x01(\v2 .zalstore.v1.SetBucketVersioningH\x00R\x13setBucketVersioning\x12C\n" +
-	"\x0edelete_version\x18\x14 \x01(\v2\x1a.zalstore.v1.DeleteVersionH\x00R\rdeleteVersion\x12:\n" +
+	"\x0edelete_version\x18\x14 \x01(\v2\x1a.zalstore.v1.DeleteVersionH\x00R\rdeleteVersion\x12E\n" +
+	"\x0fset_bucket_lock\x18\xaa\x01 \x01(\v2\x1a.zalstore.v1.SetBucketLockH\x00R\rsetBucketLock\x12E\n" +
+	"\x0fset_object_lock\x18\xab\x01 \x01(\v2\x1a.zalstore.v1.SetObjectLockH\x00R\rsetObjectLock\x12:\n" +
 	"\venable_feed\x18( \x01(\v2\x17.zalstore.v1.EnableFeedH\x00R\n" +
 	"enableFeed\x12=\n" +
 	"\fdisable_feed\x18) \x01(\v2\x18.zalstore.v1.DisableFeedH\x00R\vdisableFeed\x12@\n" +
@@ -1879,9 +1938,10 @@ const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"\x10is_delete_marker\x18\n" +
 	" \x01(\bR\x0eisDeleteMarker\x12*\n" +
 	"\x11source_version_id\x18\v \x01(\tR\x0fsourceVersionId\x12\"\n" +
-	"\rslot_plus_one\x18d \x01(\rR\vslotPlusOne\"S\n" +
+	"\rslot_plus_one\x18d \x01(\rR\vslotPlusOne\"w\n" +
 	"\fCreateBucket\x12\x16\n" +
-	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12+\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\"\n" +
+	"\fenables_lock\x18\xaa\x01 \x01(\bR\venablesLock\x12+\n" +
 	"\x04tags\x18\xc1\x01 \x03(\v2\x16.zalstore.v1.BucketTagR\x04tags\"M\n" +
 	"\fDeleteBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12%\n" +
@@ -1896,17 +1956,18 @@ const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x127\n" +
 	"\n" +
 	"versioning\x18\x02 \x01(\x0e2\x17.zalstore.v1.VersioningR\n" +
-	"versioning\"\xcf\x01\n" +
+	"versioning\"\xfd\x01\n" +
 	"\x0ePutEmptyObject\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12.\n" +
 	"\adigests\x18\x03 \x01(\v2\x14.zalstore.v1.DigestsR\adigests\x12-\n" +
 	"\aheaders\x18\x04 \x03(\v2\x13.zalstore.v1.HeaderR\aheaders\x124\n" +
-	"\tcondition\x18\x05 \x01(\v2\x16.zalstore.v1.ConditionR\tcondition\"n\n" +
+	"\tcondition\x18\x05 \x01(\v2\x16.zalstore.v1.ConditionR\tcondition\x12,\n" +
+	"\x04lock\x18\xaa\x01 \x01(\v2\x17.zalstore.v1.ObjectLockR\x04lock\"n\n" +
 	"\fDeleteObject\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x124\n" +
-	"\tcondition\x18\x03 \x01(\v2\x16.zalstore.v1.ConditionR\tcondition\"\xdf\x01\n" +
+	"\tcondition\x18\x03 \x01(\v2\x16.zalstore.v1.ConditionR\tcondition\"\x91\x02\n" +
 	"\rDeleteVersion\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -1914,7 +1975,8 @@ const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"version_id\x18\x03 \x01(\tR\tversionId\x124\n" +
 	"\tcondition\x18\x04 \x01(\v2\x16.zalstore.v1.ConditionR\tcondition\x12%\n" +
 	"\x0eif_unversioned\x18\x05 \x01(\bR\rifUnversioned\x12(\n" +
-	"\x10if_older_version\x18\x06 \x01(\x06R\x0eifOlderVersion\"l\n" +
+	"\x10if_older_version\x18\x06 \x01(\x06R\x0eifOlderVersion\x120\n" +
+	"\x13bypasses_governance\x18\xaa\x01 \x01(\bR\x12bypassesGovernance\"l\n" +
 	"\rSetObjectTags\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
@@ -2002,20 +2064,23 @@ var file_internal_protocol_mutations_proto_goTypes = []any{
 	(*SetPublicAccessBlock)(nil), // 24: zalstore.v1.SetPublicAccessBlock
 	(*SetBucketEncryption)(nil),  // 25: zalstore.v1.SetBucketEncryption
 	(*SetOwnershipControls)(nil), // 26: zalstore.v1.SetOwnershipControls
-	(*EnableFeed)(nil),           // 27: zalstore.v1.EnableFeed
-	(*DisableFeed)(nil),          // 28: zalstore.v1.DisableFeed
-	(*SetLifecycle)(nil),         // 29: zalstore.v1.SetLifecycle
-	(Code)(0),                    // 30: zalstore.v1.Code
-	(*Object)(nil),               // 31: zalstore.v1.Object
-	(*Volume)(nil),               // 32: zalstore.v1.Volume
-	(*BucketTag)(nil),            // 33: zalstore.v1.BucketTag
-	(*BucketPolicy)(nil),         // 34: zalstore.v1.BucketPolicy
-	(Versioning)(0),              // 35: zalstore.v1.Versioning
-	(*Digests)(nil),              // 36: zalstore.v1.Digests
-	(*Header)(nil),               // 37: zalstore.v1.Header
-	(*Condition)(nil),            // 38: zalstore.v1.Condition
-	(*Upload)(nil),               // 39: zalstore.v1.Upload
-	(*AccessKey)(nil),            // 40: zalstore.v1.AccessKey
+	(*SetBucketLock)(nil),        // 27: zalstore.v1.SetBucketLock
+	(*SetObjectLock)(nil),        // 28: zalstore.v1.SetObjectLock
+	(*EnableFeed)(nil),           // 29: zalstore.v1.EnableFeed
+	(*DisableFeed)(nil),          // 30: zalstore.v1.DisableFeed
+	(*SetLifecycle)(nil),         // 31: zalstore.v1.SetLifecycle
+	(Code)(0),                    // 32: zalstore.v1.Code
+	(*Object)(nil),               // 33: zalstore.v1.Object
+	(*Volume)(nil),               // 34: zalstore.v1.Volume
+	(*BucketTag)(nil),            // 35: zalstore.v1.BucketTag
+	(*BucketPolicy)(nil),         // 36: zalstore.v1.BucketPolicy
+	(Versioning)(0),              // 37: zalstore.v1.Versioning
+	(*Digests)(nil),              // 38: zalstore.v1.Digests
+	(*Header)(nil),               // 39: zalstore.v1.Header
+	(*Condition)(nil),            // 40: zalstore.v1.Condition
+	(*ObjectLock)(nil),           // 41: zalstore.v1.ObjectLock
+	(*Upload)(nil),               // 42: zalstore.v1.Upload
+	(*AccessKey)(nil),            // 43: zalstore.v1.AccessKey
 }
 var file_internal_protocol_mutations_proto_depIdxs = []int32{
 	22, // 0: zalstore.v1.Mutation.request:type_name -> zalstore.v1.Request
@@ -2042,37 +2107,40 @@ var file_internal_protocol_mutations_proto_depIdxs = []int32{
 	10, // 21: zalstore.v1.Mutation.set_object_tags:type_name -> zalstore.v1.SetObjectTags
 	6,  // 22: zalstore.v1.Mutation.set_bucket_versioning:type_name -> zalstore.v1.SetBucketVersioning
 	9,  // 23: zalstore.v1.Mutation.delete_version:type_name -> zalstore.v1.DeleteVersion
-	27, // 24: zalstore.v1.Mutation.enable_feed:type_name -> zalstore.v1.EnableFeed
-	28, // 25: zalstore.v1.Mutation.disable_feed:type_name -> zalstore.v1.DisableFeed
-	29, // 26: zalstore.v1.Mutation.set_lifecycle:type_name -> zalstore.v1.SetLifecycle
-	30, // 27: zalstore.v1.Outcome.code:type_name -> zalstore.v1.Code
-	31, // 28: zalstore.v1.Outcome.object:type_name -> zalstore.v1.Object
-	32, // 29: zalstore.v1.Outcome.volume:type_name -> zalstore.v1.Volume
-	33, // 30: zalstore.v1.CreateBucket.tags:type_name -> zalstore.v1.BucketTag
-	34, // 31: zalstore.v1.SetBucketPolicy.policy:type_name -> zalstore.v1.BucketPolicy
-	35, // 32: zalstore.v1.SetBucketVersioning.versioning:type_name -> zalstore.v1.Versioning
-	36, // 33: zalstore.v1.PutEmptyObject.digests:type_name -> zalstore.v1.Digests
-	37, // 34: zalstore.v1.PutEmptyObject.headers:type_name -> zalstore.v1.Header
-	38, // 35: zalstore.v1.PutEmptyObject.condition:type_name -> zalstore.v1.Condition
-	38, // 36: zalstore.v1.DeleteObject.condition:type_name -> zalstore.v1.Condition
-	38, // 37: zalstore.v1.DeleteVersion.condition:type_name -> zalstore.v1.Condition
-	39, // 38: zalstore.v1.CreateUpload.upload:type_name -> zalstore.v1.Upload
-	11, // 39: zalstore.v1.BeginPart.upload:type_name -> zalstore.v1.UploadReference
-	11, // 40: zalstore.v1.RenewLease.upload:type_name -> zalstore.v1.UploadReference
-	11, // 41: zalstore.v1.FinishPart.upload:type_name -> zalstore.v1.UploadReference
-	36, // 42: zalstore.v1.FinishPart.digests:type_name -> zalstore.v1.Digests
-	11, // 43: zalstore.v1.AbortPart.upload:type_name -> zalstore.v1.UploadReference
-	11, // 44: zalstore.v1.CompleteUpload.upload:type_name -> zalstore.v1.UploadReference
-	36, // 45: zalstore.v1.CompleteUpload.digests:type_name -> zalstore.v1.Digests
-	38, // 46: zalstore.v1.CompleteUpload.condition:type_name -> zalstore.v1.Condition
-	11, // 47: zalstore.v1.AbortUpload.upload:type_name -> zalstore.v1.UploadReference
-	40, // 48: zalstore.v1.CreateAccessKey.access_key:type_name -> zalstore.v1.AccessKey
-	30, // 49: zalstore.v1.RefuseRequest.code:type_name -> zalstore.v1.Code
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	27, // 24: zalstore.v1.Mutation.set_bucket_lock:type_name -> zalstore.v1.SetBucketLock
+	28, // 25: zalstore.v1.Mutation.set_object_lock:type_name -> zalstore.v1.SetObjectLock
+	29, // 26: zalstore.v1.Mutation.enable_feed:type_name -> zalstore.v1.EnableFeed
+	30, // 27: zalstore.v1.Mutation.disable_feed:type_name -> zalstore.v1.DisableFeed
+	31, // 28: zalstore.v1.Mutation.set_lifecycle:type_name -> zalstore.v1.SetLifecycle
+	32, // 29: zalstore.v1.Outcome.code:type_name -> zalstore.v1.Code
+	33, // 30: zalstore.v1.Outcome.object:type_name -> zalstore.v1.Object
+	34, // 31: zalstore.v1.Outcome.volume:type_name -> zalstore.v1.Volume
+	35, // 32: zalstore.v1.CreateBucket.tags:type_name -> zalstore.v1.BucketTag
+	36, // 33: zalstore.v1.SetBucketPolicy.policy:type_name -> zalstore.v1.BucketPolicy
+	37, // 34: zalstore.v1.SetBucketVersioning.versioning:type_name -> zalstore.v1.Versioning
+	38, // 35: zalstore.v1.PutEmptyObject.digests:type_name -> zalstore.v1.Digests
+	39, // 36: zalstore.v1.PutEmptyObject.headers:type_name -> zalstore.v1.Header
+	40, // 37: zalstore.v1.PutEmptyObject.condition:type_name -> zalstore.v1.Condition
+	41, // 38: zalstore.v1.PutEmptyObject.lock:type_name -> zalstore.v1.ObjectLock
+	40, // 39: zalstore.v1.DeleteObject.condition:type_name -> zalstore.v1.Condition
+	40, // 40: zalstore.v1.DeleteVersion.condition:type_name -> zalstore.v1.Condition
+	42, // 41: zalstore.v1.CreateUpload.upload:type_name -> zalstore.v1.Upload
+	11, // 42: zalstore.v1.BeginPart.upload:type_name -> zalstore.v1.UploadReference
+	11, // 43: zalstore.v1.RenewLease.upload:type_name -> zalstore.v1.UploadReference
+	11, // 44: zalstore.v1.FinishPart.upload:type_name -> zalstore.v1.UploadReference
+	38, // 45: zalstore.v1.FinishPart.digests:type_name -> zalstore.v1.Digests
+	11, // 46: zalstore.v1.AbortPart.upload:type_name -> zalstore.v1.UploadReference
+	11, // 47: zalstore.v1.CompleteUpload.upload:type_name -> zalstore.v1.UploadReference
+	38, // 48: zalstore.v1.CompleteUpload.digests:type_name -> zalstore.v1.Digests
+	40, // 49: zalstore.v1.CompleteUpload.condition:type_name -> zalstore.v1.Condition
+	11, // 50: zalstore.v1.AbortUpload.upload:type_name -> zalstore.v1.UploadReference
+	43, // 51: zalstore.v1.CreateAccessKey.access_key:type_name -> zalstore.v1.AccessKey
+	32, // 52: zalstore.v1.RefuseRequest.code:type_name -> zalstore.v1.Code
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_mutations_proto_init() }
@@ -2083,6 +2151,7 @@ func file_internal_protocol_mutations_proto_init() {
 	file_internal_protocol_bucket_attributes_proto_init()
 	file_internal_protocol_feed_proto_init()
 	file_internal_protocol_lifecycle_proto_init()
+	file_internal_protocol_object_lock_proto_init()
 	file_internal_protocol_types_proto_init()
 	file_internal_protocol_mutations_proto_msgTypes[0].OneofWrappers = []any{
 		(*Mutation_CreateBucket)(nil),
@@ -2108,6 +2177,8 @@ func file_internal_protocol_mutations_proto_init() {
 		(*Mutation_SetObjectTags)(nil),
 		(*Mutation_SetBucketVersioning)(nil),
 		(*Mutation_DeleteVersion)(nil),
+		(*Mutation_SetBucketLock)(nil),
+		(*Mutation_SetObjectLock)(nil),
 		(*Mutation_EnableFeed)(nil),
 		(*Mutation_DisableFeed)(nil),
 		(*Mutation_SetLifecycle)(nil),

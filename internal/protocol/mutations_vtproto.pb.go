@@ -248,6 +248,24 @@ func (m *Mutation_DeleteVersion) CloneVT() isMutation_Operation {
 	return r
 }
 
+func (m *Mutation_SetBucketLock) CloneVT() isMutation_Operation {
+	if m == nil {
+		return (*Mutation_SetBucketLock)(nil)
+	}
+	r := new(Mutation_SetBucketLock)
+	r.SetBucketLock = m.SetBucketLock.CloneVT()
+	return r
+}
+
+func (m *Mutation_SetObjectLock) CloneVT() isMutation_Operation {
+	if m == nil {
+		return (*Mutation_SetObjectLock)(nil)
+	}
+	r := new(Mutation_SetObjectLock)
+	r.SetObjectLock = m.SetObjectLock.CloneVT()
+	return r
+}
+
 func (m *Mutation_EnableFeed) CloneVT() isMutation_Operation {
 	if m == nil {
 		return (*Mutation_EnableFeed)(nil)
@@ -309,6 +327,7 @@ func (m *CreateBucket) CloneVT() *CreateBucket {
 	}
 	r := new(CreateBucket)
 	r.Bucket = m.Bucket
+	r.EnablesLock = m.EnablesLock
 	if rhs := m.Tags; rhs != nil {
 		tmpContainer := make([]*BucketTag, len(rhs))
 		for k, v := range rhs {
@@ -412,6 +431,7 @@ func (m *PutEmptyObject) CloneVT() *PutEmptyObject {
 	r.Key = m.Key
 	r.Digests = m.Digests.CloneVT()
 	r.Condition = m.Condition.CloneVT()
+	r.Lock = m.Lock.CloneVT()
 	if rhs := m.Headers; rhs != nil {
 		tmpContainer := make([]*Header, len(rhs))
 		for k, v := range rhs {
@@ -460,6 +480,7 @@ func (m *DeleteVersion) CloneVT() *DeleteVersion {
 	r.Condition = m.Condition.CloneVT()
 	r.IfUnversioned = m.IfUnversioned
 	r.IfOlderVersion = m.IfOlderVersion
+	r.BypassesGovernance = m.BypassesGovernance
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1280,6 +1301,56 @@ func (this *Mutation_SetLifecycle) EqualVT(thatIface isMutation_Operation) bool 
 	return true
 }
 
+func (this *Mutation_SetBucketLock) EqualVT(thatIface isMutation_Operation) bool {
+	that, ok := thatIface.(*Mutation_SetBucketLock)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetBucketLock, that.SetBucketLock; p != q {
+		if p == nil {
+			p = &SetBucketLock{}
+		}
+		if q == nil {
+			q = &SetBucketLock{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Mutation_SetObjectLock) EqualVT(thatIface isMutation_Operation) bool {
+	that, ok := thatIface.(*Mutation_SetObjectLock)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetObjectLock, that.SetObjectLock; p != q {
+		if p == nil {
+			p = &SetObjectLock{}
+		}
+		if q == nil {
+			q = &SetObjectLock{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Mutation_SetBucketTags) EqualVT(thatIface isMutation_Operation) bool {
 	that, ok := thatIface.(*Mutation_SetBucketTags)
 	if !ok {
@@ -1441,6 +1512,9 @@ func (this *CreateBucket) EqualVT(that *CreateBucket) bool {
 	if this.Bucket != that.Bucket {
 		return false
 	}
+	if this.EnablesLock != that.EnablesLock {
+		return false
+	}
 	if len(this.Tags) != len(that.Tags) {
 		return false
 	}
@@ -1591,6 +1665,9 @@ func (this *PutEmptyObject) EqualVT(that *PutEmptyObject) bool {
 	if !this.Condition.EqualVT(that.Condition) {
 		return false
 	}
+	if !this.Lock.EqualVT(that.Lock) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1648,6 +1725,9 @@ func (this *DeleteVersion) EqualVT(that *DeleteVersion) bool {
 		return false
 	}
 	if this.IfOlderVersion != that.IfOlderVersion {
+		return false
+	}
+	if this.BypassesGovernance != that.BypassesGovernance {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2440,6 +2520,48 @@ func (m *Mutation_SetLifecycle) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Mutation_SetBucketLock) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Mutation_SetBucketLock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetBucketLock != nil {
+		size, err := m.SetBucketLock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Mutation_SetObjectLock) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Mutation_SetObjectLock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetObjectLock != nil {
+		size, err := m.SetObjectLock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xda
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Mutation_SetBucketTags) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2685,6 +2807,18 @@ func (m *CreateBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x8a
 		}
 	}
+	if m.EnablesLock {
+		i--
+		if m.EnablesLock {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.Bucket) > 0 {
 		i -= len(m.Bucket)
 		copy(dAtA[i:], m.Bucket)
@@ -2917,6 +3051,18 @@ func (m *PutEmptyObject) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lock != nil {
+		size, err := m.Lock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.Condition != nil {
 		size, err := m.Condition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3052,6 +3198,18 @@ func (m *DeleteVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BypassesGovernance {
+		i--
+		if m.BypassesGovernance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.IfOlderVersion != 0 {
 		i -= 8
@@ -4019,6 +4177,30 @@ func (m *Mutation_SetLifecycle) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Mutation_SetBucketLock) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetBucketLock != nil {
+		l = m.SetBucketLock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Mutation_SetObjectLock) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetObjectLock != nil {
+		l = m.SetObjectLock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Mutation_SetBucketTags) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4128,6 +4310,9 @@ func (m *CreateBucket) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.EnablesLock {
+		n += 3
+	}
 	if len(m.Tags) > 0 {
 		for _, e := range m.Tags {
 			l = e.SizeVT()
@@ -4236,6 +4421,10 @@ func (m *PutEmptyObject) SizeVT() (n int) {
 		l = m.Condition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Lock != nil {
+		l = m.Lock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4289,6 +4478,9 @@ func (m *DeleteVersion) SizeVT() (n int) {
 	}
 	if m.IfOlderVersion != 0 {
 		n += 9
+	}
+	if m.BypassesGovernance {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5525,6 +5717,88 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SourceVersionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetBucketLock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Mutation_SetBucketLock); ok {
+				if err := oneof.SetBucketLock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SetBucketLock{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Mutation_SetBucketLock{SetBucketLock: v}
+			}
+			iNdEx = postIndex
+		case 171:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetObjectLock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Mutation_SetObjectLock); ok {
+				if err := oneof.SetObjectLock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SetObjectLock{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Mutation_SetObjectLock{SetObjectLock: v}
+			}
+			iNdEx = postIndex
 		case 193:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetBucketTags", wireType)
@@ -6116,6 +6390,26 @@ func (m *CreateBucket) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Bucket = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnablesLock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EnablesLock = bool(v != 0)
 		case 193:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tags", wireType)
@@ -6812,6 +7106,42 @@ func (m *PutEmptyObject) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Lock == nil {
+				m.Lock = &ObjectLock{}
+			}
+			if err := m.Lock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7176,6 +7506,26 @@ func (m *DeleteVersion) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IfOlderVersion = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BypassesGovernance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BypassesGovernance = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

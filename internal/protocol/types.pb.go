@@ -96,6 +96,12 @@ const (
 	Code_SLOT_MOVING Code = 101
 	// The destination of a move has followed the whole journal, and still differs from the source.
 	Code_DIGEST_MISMATCH Code = 102
+	// Object Lock forbids the removal of the version, or the change of its retention (R34).
+	Code_OBJECT_LOCKED Code = 170
+	// The request has a lock, and its bucket does not have Object Lock.
+	Code_LOCK_NOT_ENABLED Code = 171
+	// The change would leave a bucket with Object Lock, but without VERSIONING_ENABLED.
+	Code_INVALID_BUCKET_STATE Code = 172
 )
 
 // Enum value maps for Code.
@@ -148,6 +154,9 @@ var (
 		100: "WRONG_CELL",
 		101: "SLOT_MOVING",
 		102: "DIGEST_MISMATCH",
+		170: "OBJECT_LOCKED",
+		171: "LOCK_NOT_ENABLED",
+		172: "INVALID_BUCKET_STATE",
 	}
 	Code_value = map[string]int32{
 		"OK":                       0,
@@ -197,6 +206,9 @@ var (
 		"WRONG_CELL":               100,
 		"SLOT_MOVING":              101,
 		"DIGEST_MISMATCH":          102,
+		"OBJECT_LOCKED":            170,
+		"LOCK_NOT_ENABLED":         171,
+		"INVALID_BUCKET_STATE":     172,
 	}
 )
 
@@ -1401,7 +1413,9 @@ type Object struct {
 	// cluster version 2.
 	SharesSecond bool `protobuf:"varint,12,opt,name=shares_second,json=sharesSecond,proto3" json:"shares_second,omitempty"`
 	// The content has been converted to stripes, which S3 reports as the storage class STANDARD_IA.
-	IsStriped bool `protobuf:"varint,40,opt,name=is_striped,json=isStriped,proto3" json:"is_striped,omitempty"` // The remaining fields are only in a listing of versions, and need cluster version 2.
+	IsStriped bool `protobuf:"varint,40,opt,name=is_striped,json=isStriped,proto3" json:"is_striped,omitempty"`
+	// Absent if the version has neither a retention, which may have ended, nor a legal hold.
+	Lock *ObjectLock `protobuf:"bytes,170,opt,name=lock,proto3" json:"lock,omitempty"` // The remaining fields are only in a listing of versions, and need cluster version 2.
 	// The key had no version or delete marker when this one was written.
 	IsFirstVersion bool `protobuf:"varint,20,opt,name=is_first_version,json=isFirstVersion,proto3" json:"is_first_version,omitempty"`
 	// The last promotion of this version, or change of its tags while it was current. The ID sorts among version IDs.
@@ -1546,6 +1560,13 @@ func (x *Object) GetIsStriped() bool {
 	return false
 }
 
+func (x *Object) GetLock() *ObjectLock {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
 func (x *Object) GetIsFirstVersion() bool {
 	if x != nil {
 		return x.IsFirstVersion
@@ -1598,6 +1619,7 @@ type Bucket struct {
 	// Only in the result of a query with include_usage, which the first release ignores.
 	Usage      *BucketUsage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
 	Versioning Versioning   `protobuf:"varint,6,opt,name=versioning,proto3,enum=zalstore.v1.Versioning" json:"versioning,omitempty"`
+	Lock       *BucketLock  `protobuf:"bytes,170,opt,name=lock,proto3" json:"lock,omitempty"`
 	// The settings revision that created the bucket, or 0 if the cluster had no cell list (R32).
 	CreationRevision uint64 `protobuf:"varint,140,opt,name=creation_revision,json=creationRevision,proto3" json:"creation_revision,omitempty"`
 	// In ascending order of key.
@@ -1680,6 +1702,13 @@ func (x *Bucket) GetVersioning() Versioning {
 		return x.Versioning
 	}
 	return Versioning_VERSIONING_UNSET
+}
+
+func (x *Bucket) GetLock() *BucketLock {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
 }
 
 func (x *Bucket) GetCreationRevision() uint64 {
@@ -1871,7 +1900,9 @@ type Upload struct {
 	ChecksumAlgorithm   string                 `protobuf:"bytes,7,opt,name=checksum_algorithm,json=checksumAlgorithm,proto3" json:"checksum_algorithm,omitempty"`
 	ChecksumIsComposite bool                   `protobuf:"varint,8,opt,name=checksum_is_composite,json=checksumIsComposite,proto3" json:"checksum_is_composite,omitempty"`
 	// Only stored. The client copies it into a CompleteUpload that has no condition of its own.
-	Condition     *Condition `protobuf:"bytes,9,opt,name=condition,proto3" json:"condition,omitempty"`
+	Condition *Condition `protobuf:"bytes,9,opt,name=condition,proto3" json:"condition,omitempty"`
+	// Becomes the lock of the version, even if its retention has ended by then.
+	Lock          *ObjectLock `protobuf:"bytes,170,opt,name=lock,proto3" json:"lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1965,6 +1996,13 @@ func (x *Upload) GetChecksumIsComposite() bool {
 func (x *Upload) GetCondition() *Condition {
 	if x != nil {
 		return x.Condition
+	}
+	return nil
+}
+
+func (x *Upload) GetLock() *ObjectLock {
+	if x != nil {
+		return x.Lock
 	}
 	return nil
 }
@@ -2686,7 +2724,7 @@ var File_internal_protocol_types_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_types_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/types.proto\x12\vzalstore.v1\x1a)internal/protocol/bucket_attributes.proto\"\xa6\x01\n" +
+	"\x1dinternal/protocol/types.proto\x12\vzalstore.v1\x1a)internal/protocol/bucket_attributes.proto\x1a#internal/protocol/object_lock.proto\"\xa6\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\x11deadline_log_time\x18\x02 \x01(\x03R\x0fdeadlineLogTime\x122\n" +
@@ -2771,7 +2809,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x03md5\x18\x01 \x01(\fR\x03md5\x12-\n" +
 	"\x12checksum_algorithm\x18\x02 \x01(\tR\x11checksumAlgorithm\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x122\n" +
-	"\x15checksum_is_composite\x18\x04 \x01(\bR\x13checksumIsComposite\"\xe6\x05\n" +
+	"\x15checksum_is_composite\x18\x04 \x01(\bR\x13checksumIsComposite\"\x94\x06\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x12\n" +
@@ -2790,13 +2828,14 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x10promoted_unix_ms\x18\v \x01(\x03R\x0epromotedUnixMs\x12#\n" +
 	"\rshares_second\x18\f \x01(\bR\fsharesSecond\x12\x1d\n" +
 	"\n" +
-	"is_striped\x18( \x01(\bR\tisStriped\x12(\n" +
+	"is_striped\x18( \x01(\bR\tisStriped\x12,\n" +
+	"\x04lock\x18\xaa\x01 \x01(\v2\x17.zalstore.v1.ObjectLockR\x04lock\x12(\n" +
 	"\x10is_first_version\x18\x14 \x01(\bR\x0eisFirstVersion\x12\x1b\n" +
 	"\tchange_id\x18\x15 \x01(\tR\bchangeId\x12&\n" +
 	"\x0fchanged_unix_ms\x18\x16 \x01(\x03R\rchangedUnixMs\x12\x1a\n" +
 	"\brevision\x18\x17 \x01(\x06R\brevision\x12/\n" +
 	"\x14absent_since_unix_ms\x18\x1a \x01(\x03R\x11absentSinceUnixMs\x12$\n" +
-	"\x0ehidden_unix_ms\x18\x1b \x03(\x03R\fhiddenUnixMsJ\x04\b\x18\x10\x19J\x04\b\x19\x10\x1a\"\xb6\x04\n" +
+	"\x0ehidden_unix_ms\x18\x1b \x03(\x03R\fhiddenUnixMsJ\x04\b\x18\x10\x19J\x04\b\x19\x10\x1a\"\xe4\x04\n" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12-\n" +
@@ -2806,6 +2845,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\n" +
 	"versioning\x18\x06 \x01(\x0e2\x17.zalstore.v1.VersioningR\n" +
 	"versioning\x12,\n" +
+	"\x04lock\x18\xaa\x01 \x01(\v2\x17.zalstore.v1.BucketLockR\x04lock\x12,\n" +
 	"\x11creation_revision\x18\x8c\x01 \x01(\x04R\x10creationRevision\x12+\n" +
 	"\x04tags\x18\xc1\x01 \x03(\v2\x16.zalstore.v1.BucketTagR\x04tags\x12O\n" +
 	"\x13public_access_block\x18\xc2\x01 \x01(\v2\x1e.zalstore.v1.PublicAccessBlockR\x11publicAccessBlock\x12>\n" +
@@ -2822,7 +2862,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x13delete_marker_count\x18\x06 \x01(\x04R\x11deleteMarkerCount\"S\n" +
 	"\fBucketPolicy\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\fR\bdocument\x12'\n" +
-	"\x0fpublic_prefixes\x18\x02 \x03(\tR\x0epublicPrefixes\"\xe2\x02\n" +
+	"\x0fpublic_prefixes\x18\x02 \x03(\tR\x0epublicPrefixes\"\x90\x03\n" +
 	"\x06Upload\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x10\n" +
@@ -2832,7 +2872,8 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\aheaders\x18\x06 \x03(\v2\x13.zalstore.v1.HeaderR\aheaders\x12-\n" +
 	"\x12checksum_algorithm\x18\a \x01(\tR\x11checksumAlgorithm\x122\n" +
 	"\x15checksum_is_composite\x18\b \x01(\bR\x13checksumIsComposite\x124\n" +
-	"\tcondition\x18\t \x01(\v2\x16.zalstore.v1.ConditionR\tcondition\"\xa5\x01\n" +
+	"\tcondition\x18\t \x01(\v2\x16.zalstore.v1.ConditionR\tcondition\x12,\n" +
+	"\x04lock\x18\xaa\x01 \x01(\v2\x17.zalstore.v1.ObjectLockR\x04lock\"\xa5\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x17\n" +
 	"\apart_id\x18\x02 \x01(\x04R\x06partId\x12\x12\n" +
@@ -2898,7 +2939,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"free_bytes\x18\x02 \x01(\x04R\tfreeBytes\x12\x1f\n" +
 	"\vinode_count\x18\x03 \x01(\x04R\n" +
 	"inodeCount\x12(\n" +
-	"\x10free_inode_count\x18\x04 \x01(\x04R\x0efreeInodeCount*\xbb\a\n" +
+	"\x10free_inode_count\x18\x04 \x01(\x04R\x0efreeInodeCount*\x81\b\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bINTERNAL\x10\x01\x12\x14\n" +
@@ -2951,7 +2992,10 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\n" +
 	"WRONG_CELL\x10d\x12\x0f\n" +
 	"\vSLOT_MOVING\x10e\x12\x13\n" +
-	"\x0fDIGEST_MISMATCH\x10f\"\x04\b?\x10?*T\n" +
+	"\x0fDIGEST_MISMATCH\x10f\x12\x12\n" +
+	"\rOBJECT_LOCKED\x10\xaa\x01\x12\x15\n" +
+	"\x10LOCK_NOT_ENABLED\x10\xab\x01\x12\x19\n" +
+	"\x14INVALID_BUCKET_STATE\x10\xac\x01\"\x04\b?\x10?*T\n" +
 	"\n" +
 	"Versioning\x12\x14\n" +
 	"\x10VERSIONING_UNSET\x10\x00\x12\x16\n" +
@@ -3014,9 +3058,11 @@ var file_internal_protocol_types_proto_goTypes = []any{
 	(*SharedChunks)(nil),      // 28: zalstore.v1.SharedChunks
 	(*RepairSettings)(nil),    // 29: zalstore.v1.RepairSettings
 	(*FileSystemUsage)(nil),   // 30: zalstore.v1.FileSystemUsage
-	(*BucketTag)(nil),         // 31: zalstore.v1.BucketTag
-	(*PublicAccessBlock)(nil), // 32: zalstore.v1.PublicAccessBlock
-	(*BucketEncryption)(nil),  // 33: zalstore.v1.BucketEncryption
+	(*ObjectLock)(nil),        // 31: zalstore.v1.ObjectLock
+	(*BucketLock)(nil),        // 32: zalstore.v1.BucketLock
+	(*BucketTag)(nil),         // 33: zalstore.v1.BucketTag
+	(*PublicAccessBlock)(nil), // 34: zalstore.v1.PublicAccessBlock
+	(*BucketEncryption)(nil),  // 35: zalstore.v1.BucketEncryption
 }
 var file_internal_protocol_types_proto_depIdxs = []int32{
 	6,  // 0: zalstore.v1.Owner.fragment:type_name -> zalstore.v1.Fragment
@@ -3028,24 +3074,27 @@ var file_internal_protocol_types_proto_depIdxs = []int32{
 	7,  // 6: zalstore.v1.Chunk.stripe:type_name -> zalstore.v1.Stripe
 	16, // 7: zalstore.v1.Object.digests:type_name -> zalstore.v1.Digests
 	15, // 8: zalstore.v1.Object.headers:type_name -> zalstore.v1.Header
-	20, // 9: zalstore.v1.Bucket.policy:type_name -> zalstore.v1.BucketPolicy
-	19, // 10: zalstore.v1.Bucket.usage:type_name -> zalstore.v1.BucketUsage
-	1,  // 11: zalstore.v1.Bucket.versioning:type_name -> zalstore.v1.Versioning
-	31, // 12: zalstore.v1.Bucket.tags:type_name -> zalstore.v1.BucketTag
-	32, // 13: zalstore.v1.Bucket.public_access_block:type_name -> zalstore.v1.PublicAccessBlock
-	33, // 14: zalstore.v1.Bucket.encryption:type_name -> zalstore.v1.BucketEncryption
-	15, // 15: zalstore.v1.Upload.headers:type_name -> zalstore.v1.Header
-	14, // 16: zalstore.v1.Upload.condition:type_name -> zalstore.v1.Condition
-	16, // 17: zalstore.v1.Part.digests:type_name -> zalstore.v1.Digests
-	23, // 18: zalstore.v1.AccessKey.grants:type_name -> zalstore.v1.Grant
-	2,  // 19: zalstore.v1.Volume.state:type_name -> zalstore.v1.VolumeState
-	3,  // 20: zalstore.v1.Volume.mark_state:type_name -> zalstore.v1.MarkState
-	27, // 21: zalstore.v1.Volume.location:type_name -> zalstore.v1.DirectoryLocation
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	31, // 9: zalstore.v1.Object.lock:type_name -> zalstore.v1.ObjectLock
+	20, // 10: zalstore.v1.Bucket.policy:type_name -> zalstore.v1.BucketPolicy
+	19, // 11: zalstore.v1.Bucket.usage:type_name -> zalstore.v1.BucketUsage
+	1,  // 12: zalstore.v1.Bucket.versioning:type_name -> zalstore.v1.Versioning
+	32, // 13: zalstore.v1.Bucket.lock:type_name -> zalstore.v1.BucketLock
+	33, // 14: zalstore.v1.Bucket.tags:type_name -> zalstore.v1.BucketTag
+	34, // 15: zalstore.v1.Bucket.public_access_block:type_name -> zalstore.v1.PublicAccessBlock
+	35, // 16: zalstore.v1.Bucket.encryption:type_name -> zalstore.v1.BucketEncryption
+	15, // 17: zalstore.v1.Upload.headers:type_name -> zalstore.v1.Header
+	14, // 18: zalstore.v1.Upload.condition:type_name -> zalstore.v1.Condition
+	31, // 19: zalstore.v1.Upload.lock:type_name -> zalstore.v1.ObjectLock
+	16, // 20: zalstore.v1.Part.digests:type_name -> zalstore.v1.Digests
+	23, // 21: zalstore.v1.AccessKey.grants:type_name -> zalstore.v1.Grant
+	2,  // 22: zalstore.v1.Volume.state:type_name -> zalstore.v1.VolumeState
+	3,  // 23: zalstore.v1.Volume.mark_state:type_name -> zalstore.v1.MarkState
+	27, // 24: zalstore.v1.Volume.location:type_name -> zalstore.v1.DirectoryLocation
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_types_proto_init() }
@@ -3054,6 +3103,7 @@ func file_internal_protocol_types_proto_init() {
 		return
 	}
 	file_internal_protocol_bucket_attributes_proto_init()
+	file_internal_protocol_object_lock_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

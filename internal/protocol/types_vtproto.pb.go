@@ -345,6 +345,7 @@ func (m *Object) CloneVT() *Object {
 	r.PromotedUnixMs = m.PromotedUnixMs
 	r.SharesSecond = m.SharesSecond
 	r.IsStriped = m.IsStriped
+	r.Lock = m.Lock.CloneVT()
 	r.IsFirstVersion = m.IsFirstVersion
 	r.ChangeId = m.ChangeId
 	r.ChangedUnixMs = m.ChangedUnixMs
@@ -383,6 +384,7 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.Policy = m.Policy.CloneVT()
 	r.Usage = m.Usage.CloneVT()
 	r.Versioning = m.Versioning
+	r.Lock = m.Lock.CloneVT()
 	r.CreationRevision = m.CreationRevision
 	r.PublicAccessBlock = m.PublicAccessBlock.CloneVT()
 	r.Encryption = m.Encryption.CloneVT()
@@ -471,6 +473,7 @@ func (m *Upload) CloneVT() *Upload {
 	r.ChecksumAlgorithm = m.ChecksumAlgorithm
 	r.ChecksumIsComposite = m.ChecksumIsComposite
 	r.Condition = m.Condition.CloneVT()
+	r.Lock = m.Lock.CloneVT()
 	if rhs := m.Headers; rhs != nil {
 		tmpContainer := make([]*Header, len(rhs))
 		for k, v := range rhs {
@@ -1207,6 +1210,9 @@ func (this *Object) EqualVT(that *Object) bool {
 	if this.IsStriped != that.IsStriped {
 		return false
 	}
+	if !this.Lock.EqualVT(that.Lock) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1242,6 +1248,9 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 		return false
 	}
 	if this.CreationRevision != that.CreationRevision {
+		return false
+	}
+	if !this.Lock.EqualVT(that.Lock) {
 		return false
 	}
 	if len(this.Tags) != len(that.Tags) {
@@ -1387,6 +1396,9 @@ func (this *Upload) EqualVT(that *Upload) bool {
 		return false
 	}
 	if !this.Condition.EqualVT(that.Condition) {
+		return false
+	}
+	if !this.Lock.EqualVT(that.Lock) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2547,6 +2559,18 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lock != nil {
+		size, err := m.Lock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.IsStriped {
 		i--
 		if m.IsStriped {
@@ -2805,6 +2829,18 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x8a
 		}
 	}
+	if m.Lock != nil {
+		size, err := m.Lock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.CreationRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreationRevision))
 		i--
@@ -3005,6 +3041,18 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lock != nil {
+		size, err := m.Lock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.Condition != nil {
 		size, err := m.Condition.MarshalToSizedBufferVT(dAtA[:i])
@@ -4178,6 +4226,10 @@ func (m *Object) SizeVT() (n int) {
 	if m.IsStriped {
 		n += 3
 	}
+	if m.Lock != nil {
+		l = m.Lock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4212,6 +4264,10 @@ func (m *Bucket) SizeVT() (n int) {
 	}
 	if m.CreationRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreationRevision))
+	}
+	if m.Lock != nil {
+		l = m.Lock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Tags) > 0 {
 		for _, e := range m.Tags {
@@ -4321,6 +4377,10 @@ func (m *Upload) SizeVT() (n int) {
 	if m.Condition != nil {
 		l = m.Condition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Lock != nil {
+		l = m.Lock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7081,6 +7141,42 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStriped = bool(v != 0)
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Lock == nil {
+				m.Lock = &ObjectLock{}
+			}
+			if err := m.Lock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7327,6 +7423,42 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Lock == nil {
+				m.Lock = &BucketLock{}
+			}
+			if err := m.Lock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 193:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tags", wireType)
@@ -8028,6 +8160,42 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 				m.Condition = &Condition{}
 			}
 			if err := m.Condition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Lock == nil {
+				m.Lock = &ObjectLock{}
+			}
+			if err := m.Lock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -44,6 +44,7 @@ func (s *Service) GetStatus(ctx context.Context, _ *protocol.Empty) (*protocol.C
 	}
 	status.Encryption, status.Gateways = s.GetEncryptionStatus(), s.gateways.listGateways()
 	status.SuspendedLifecycles, _ = s.Store.ListSuspendedLifecycles() // The store reports its own failure.
+	status.SuspendedRemovals = s.Store.ListSuspendedRemovals()
 	if s.Store.GetLifecycleRevision() > 0 ||
 		slices.ContainsFunc(s.Liveness.ListCurrentHeartbeats(), (*protocol.Heartbeat).GetHasLostMark) {
 		status.UncheckedVolumes = s.ListUncheckedVolumes()

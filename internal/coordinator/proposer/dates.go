@@ -29,6 +29,7 @@ func storesDate(command *protocol.Command, logTime int64) bool {
 		_, writesObject := state.GetWrittenName(operation.Mutation)
 		return writesObject || operation.Mutation.GetCreateUpload() != nil
 	default:
-		return command.GetExpireByRule() != nil || command.GetMove().GetSeal()
+		return command.GetExpireByRule() != nil || command.GetDiscardLostVersion() != nil ||
+			command.GetMove().GetSeal()
 	}
 }

@@ -55,7 +55,9 @@ func (r Rule) hasDueAction(subject *Subject, clock Clock) bool {
 		date := r.CurrentDateUnixMs
 		return date != 0 && date <= clock.ConfirmedUnixMillis || clock.hasReachedAge(start, r.CurrentAgeSeconds)
 	case protocol.LifecycleAction_EXPIRE_NONCURRENT:
-		return subject.NewerCount >= r.KeptNoncurrentCount && clock.hasReachedAge(start, r.NoncurrentAgeSeconds)
+		// Apply would refuse a protected version in every cycle, and a transition would skip it.
+		return subject.NewerCount >= r.KeptNoncurrentCount && clock.hasReachedAge(start, r.NoncurrentAgeSeconds) &&
+			!subject.version.Lock.IsProtected(clock.ConfirmedUnixMillis)
 	case protocol.LifecycleAction_EXPIRE_DELETE_MARKER:
 		return r.RemovesDeleteMarkers || clock.hasReachedAge(start, r.CurrentAgeSeconds)
 	default:

@@ -64,6 +64,7 @@ type ObjectRow struct {
 	EmptyVersion uint64
 	// SharesSecond is protocol.Object.SharesSecond. A delete marker passes it on to the next version.
 	SharesSecond bool
+	Lock         Lock
 	versionFields
 	historyFields
 }
@@ -90,7 +91,7 @@ func (o *ObjectRow) AppendTo(buffer []byte) []byte {
 	}
 	version, encryption := byte(objectRowVersion1), o.Chunk.getEncryption()
 	if encryption != nil || o.IsEncryptedUpload || o.EmptyVersion != 0 || o.versionFields != (versionFields{}) ||
-		o.hasHistory() || o.SharesSecond || o.IsStriped() {
+		o.hasHistory() || o.SharesSecond || o.IsStriped() || o.Lock != (Lock{}) {
 		version = objectRowVersion2
 	}
 	buffer = append(buffer, version<<objectKindBits|byte(o.Kind))
@@ -124,7 +125,7 @@ func (o *ObjectRow) AppendTo(buffer []byte) []byte {
 	if buffer = o.Chunk.appendStripeField(buffer); o.IsStripedUpload {
 		buffer = append(buffer, tagStripedUpload, 0)
 	}
-	return buffer
+	return o.Lock.appendField(buffer)
 }
 
 // IsStriped is protocol.Object.IsStriped.
@@ -227,7 +228,7 @@ func (o *ObjectRow) ToMessage() *protocol.Object {
 	digests.ChecksumAlgorithm, digests.ChecksumIsComposite = o.checksumAlgorithm, o.checksumIsComposite
 	object.Version = o.getStoredID()
 	object.Size, object.ModifiedUnixMs, object.PartCount = o.Size, o.modifiedUnixMillis, o.PartCount
-	object.Digests, object.IsStriped = digests, o.IsStriped()
+	object.Digests, object.IsStriped, object.Lock = digests, o.IsStriped(), o.Lock.ToMessage()
 	object.IsEncrypted = o.IsEncryptedUpload || o.Chunk.getEncryption() != nil
 	object.IsDeleteMarker, object.NoncurrentUnixMs = o.IsDeleteMarker, o.NoncurrentUnixMillis
 	if o.Versioning != protocol.Versioning_VERSIONING_UNSET || !o.IsLatest() {

@@ -27,6 +27,8 @@ const (
 	tagStripe = 8
 	// tagStripedUpload is empty, and stands for ObjectRow.IsStripedUpload.
 	tagStripedUpload = 9
+	// tagLock has ObjectRow.Lock.
+	tagLock = 10
 )
 
 // appendOptionalField omits an empty value.
@@ -59,6 +61,7 @@ func (d *decoder) readOptionalFields(object *ObjectRow, chunk *ChunkRow) {
 		case tag == tagStripe && (object == nil || object.Kind == ObjectSingleChunk) && chunk.decodeStripeField(value):
 		case tag == tagStripedUpload && object != nil && len(value) == 0:
 			object.IsStripedUpload = true
+		case tag == tagLock && object != nil && object.Lock.decodeField(value):
 		default:
 			d.remaining = nil
 			d.err = fmt.Errorf("%w: row has a field with tag %d and %d bytes", ErrUnknownFormat, tag, len(value))

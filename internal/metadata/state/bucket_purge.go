@@ -13,7 +13,8 @@ func validatePurge(purge *protocol.PurgeBucket) error {
 }
 
 // purgeBucket repeats the deletions that a restore has undone in a bucket that no longer exists. The volumes of a
-// suspended cell retain their replicas (R7), so it erases none.
+// suspended cell retain their replicas (R7), so it erases none. It overrides locks, because the bucket was deleted
+// only after every cell had removed its versions under R34.
 func (m *Machine) purgeBucket(purge *protocol.PurgeBucket) *protocol.Outcome {
 	if refusal := m.checkIsFencedWith(purge.Token); refusal != nil {
 		return refusal
@@ -31,7 +32,7 @@ func (m *Machine) purgeBucket(purge *protocol.PurgeBucket) *protocol.Outcome {
 		if latest := versions.FindVersion(""); latest.Kind == schema.ObjectAbsent {
 			keys = keys[1:]
 		} else {
-			m.removeVersion(b, &versions, &latest)
+			m.removeVersion(b, &versions, &latest, overridesLock)
 		}
 	}
 	return &protocol.Outcome{}

@@ -7,6 +7,8 @@ type BucketSettings struct {
 	HasVersioning bool
 	// LifecycleRevision is 0 unless the bucket has lifecycle rules.
 	LifecycleRevision uint64
+	// HasSuspendedRemovals is protocol.BucketLock.IsSuspended.
+	HasSuspendedRemovals bool
 }
 
 // getSettings accepts a nil b.
@@ -14,7 +16,10 @@ func (b *bucket) getSettings() BucketSettings {
 	if b == nil {
 		return BucketSettings{}
 	}
-	return BucketSettings{HasVersioning: b.hasVersioning(), LifecycleRevision: b.lifecycle.GetRevision()}
+	return BucketSettings{
+		HasVersioning: b.hasVersioning(), LifecycleRevision: b.lifecycle.GetRevision(),
+		HasSuspendedRemovals: b.hasSuspendedRemovals(),
+	}
 }
 
 // recordSettings must follow each change of the BucketSettings of the bucket with name.

@@ -18,6 +18,9 @@ func (m *Machine) setBucketVersioning(change *protocol.SetBucketVersioning) *pro
 	if b == nil {
 		return NewBucketNotFound(change.Bucket)
 	}
+	if refusal := checkKeepsLock(b, b.Description.Lock, change.Versioning); refusal != nil {
+		return refusal
+	}
 	b.Description.Versioning = change.Versioning
 	m.batch.setRecord(schema.MakeBucketKey(change.Bucket), b.Bucket)
 	m.buckets.recordSettings(change.Bucket)

@@ -23,7 +23,12 @@ func (m *Machine) createBucket(creation *protocol.CreateBucket) *protocol.Outcom
 	if m.cells.HasCellList() {
 		description.CreationRevision = m.cells.SettingsRevision + 1
 	}
-	m.addBucket(description)
+	if creation.EnablesLock {
+		description.Versioning, description.Lock = protocol.Versioning_VERSIONING_ENABLED, &protocol.BucketLock{}
+	}
+	if m.addBucket(description); creation.EnablesLock {
+		m.buckets.recordSettings(name)
+	}
 	return &protocol.Outcome{}
 }
 

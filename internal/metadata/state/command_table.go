@@ -110,6 +110,15 @@ var commandTable = []*operation{
 		scope: scopeCell,
 		apply: (*Machine).suspendLifecycles, minVersion: protocol.ClusterVersion1,
 	}),
+	defineCommand((*protocol.Command).GetResumeRemovals, rule[*protocol.ResumeRemovals]{
+		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.ResumeRemovals](SettingBucket),
+		apply: (*Machine).resumeRemovals, minVersion: protocol.ClusterVersion3,
+	}),
+	defineCommand((*protocol.Command).GetDiscardLostVersion, rule[*protocol.DiscardLostVersion]{
+		scope: scopeKey,
+		apply: (*Machine).discardLostVersion, validate: validateDiscard,
+		describeWrite: writeNamedVersion[*protocol.DiscardLostVersion], minVersion: protocol.ClusterVersion3,
+	}),
 	defineCommand((*protocol.Command).GetUpdateCellRecord, rule[*protocol.UpdateCellRecord]{
 		scope: scopeCell,
 		apply: (*Machine).updateCellRecord, validate: validateCellRecordUpdate,
@@ -248,6 +257,15 @@ var commandTable = []*operation{
 		scope: scopeKey,
 		apply: (*Machine).setObjectTags, validate: validateTagChange,
 		describeWrite: writeNamedVersion[*protocol.SetObjectTags], minVersion: protocol.ClusterVersion1,
+	}),
+	defineMutation((*protocol.Mutation).GetSetBucketLock, rule[*protocol.SetBucketLock]{
+		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.SetBucketLock](SettingBucket),
+		minVersion: protocol.ClusterVersion3, apply: (*Machine).setBucketLock, validate: validateBucketLockChange,
+	}),
+	defineMutation((*protocol.Mutation).GetSetObjectLock, rule[*protocol.SetObjectLock]{
+		scope: scopeKey,
+		apply: (*Machine).setObjectLock, validate: validateLockChange,
+		describeWrite: writeNamedVersion[*protocol.SetObjectLock], minVersion: protocol.ClusterVersion3,
 	}),
 	defineMutation((*protocol.Mutation).GetCreateUpload, rule[*protocol.CreateUpload]{
 		scope: scopeKey,

@@ -61,8 +61,8 @@ func (m *Machine) expireVersion(
 	case subject.Action == protocol.LifecycleAction_EXPIRE_DELETE_MARKER && version.Older.IsSet:
 		return newRefusal(protocol.Code_PRECONDITION_FAILED, "the delete marker of key %q hides a version", name.Key)
 	case !version.IsCurrentObject():
-		m.removeVersion(m.buckets.byName[name.Bucket], &versions, &version)
-		return &protocol.Outcome{}
+		refusal := m.removeVersion(m.buckets.byName[name.Bucket], &versions, &version, overridesNothing)
+		return cmp.Or(refusal, &protocol.Outcome{})
 	case len(m.transactions.lockQueues[name]) > 0 && !expiry.AbortsWrites:
 		return newRefusal(protocol.Code_PRECONDITION_FAILED, "key %q has a write in doubt", name.Key)
 	default:

@@ -80,7 +80,9 @@ func (m *Machine) removeUnusedProgress(b *bucket, nextRules []*protocol.Lifecycl
 	}
 }
 
+// suspendLifecycles follows every loss of history, so it also suspends the removals in buckets with Object Lock (R34).
 func (m *Machine) suspendLifecycles(*protocol.SuspendLifecycles) *protocol.Outcome {
+	m.suspendRemovals()
 	for _, name := range slices.Sorted(maps.Keys(m.buckets.byName)) {
 		if b := m.buckets.byName[name]; b.lifecycle != nil && !b.lifecycle.IsSuspended {
 			m.replaceLifecycle(b, b.lifecycle.Rules, true)

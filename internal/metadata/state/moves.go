@@ -134,6 +134,9 @@ func (m *Machine) beginMove(
 	case m.state.SuspendedLifecycleCount > 0:
 		return newMoveRefusal("cell %d has suspended lifecycle rules", cell)
 	}
+	if refusal := m.checkNoSuspendedRemovals(); refusal != nil {
+		return refusal
+	}
 	var epoch uint64
 	for number := range slots.All() {
 		r := m.slots.row.FindRange(number)
@@ -174,6 +177,9 @@ func (m *Machine) sealSlots() *protocol.Outcome {
 	move, row := m.state.Move, m.state
 	if move.InitialRows == nil {
 		return newMoveRefusal("cell %d has not yet added up the rows of move %016x", m.cells.Cell, move.MoveId)
+	}
+	if refusal := m.checkNoSuspendedRemovals(); refusal != nil {
+		return refusal
 	}
 	m.setMovePhase(protocol.SlotPhase_SLOT_SEALED, move.Epoch+1)
 	move.Offer = &protocol.SlotOffer{

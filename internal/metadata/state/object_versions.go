@@ -21,6 +21,7 @@ func (m *Machine) addLatestVersion(b *bucket, versions *schema.KeyVersions, obje
 	older, replaced := versions.FindVersion(""), schema.ObjectRow{}
 	checkVersionOrder(m.batch, versions.Key, &older, object)
 	m.stampVersion(ObjectName{versions.Bucket, versions.Key}, object, &older)
+	applyDefaultRetention(b, object)
 	object.IsFirstVersion = older.Kind == schema.ObjectAbsent && m.state.ClusterVersion >= protocol.ClusterVersion2
 	if object.IsFirstVersion {
 		object.AbsentSinceUnixMillis = b.usage.KeyRemovalUnixMs
@@ -98,15 +99,24 @@ func (m *Machine) deleteVersion(deletion *protocol.DeleteVersion) *protocol.Outc
 	if refusal != nil {
 		return refusal
 	}
-	m.abortPredecessors(name, afterAllTransactions)
 	if version.Kind != schema.ObjectAbsent {
-		m.removeVersion(b, &versions, &version)
+		if refusal := m.removeVersion(b, &versions, &version, getAuthority(deletion.BypassesGovernance)); refusal != nil {
+			return refusal
+		}
 	}
+	m.abortPredecessors(name, afterAllTransactions)
 	return &protocol.Outcome{VersionId: deletion.VersionId, IsDeleteMarker: version.IsDeleteMarker}
 }
 
 // removeVersion frees one of versions, which is stale afterwards. If that was the newest, it promotes the next one.
-func (m *Machine) removeVersion(b *bucket, versions *schema.KeyVersions, version *schema.ObjectRow) {
+// Every removal from an owned slot of a bucket with Object Lock passes through it, and it refuses a version that is
+// protected from authority (R34).
+func (m *Machine) removeVersion(
+	b *bucket, versions *schema.KeyVersions, version *schema.ObjectRow, authority removalAuthority,
+) *protocol.Outcome {
+	if refusal := m.checkRemoval(b, versions.Key, version, authority); refusal != nil {
+		return refusal
+	}
 	var promoted schema.ObjectRow
 	if version.IsLatest() {
 		if promoted = versions.FollowLink(version.Older); promoted.Kind == schema.ObjectAbsent {
@@ -134,6 +144,7 @@ func (m *Machine) removeVersion(b *bucket, versions *schema.KeyVersions, version
 	if version.IsCurrentObject() || promoted.IsCurrentObject() {
 		m.recordCurrentVersion(b, versions.Key, &promoted)
 	}
+	return nil
 }
 
 func validateVersionDeletion(deletion *protocol.DeleteVersion) error {

@@ -73,6 +73,10 @@ func (m *Machine) releaseContent(object *schema.ObjectRow) {
 func (m *Machine) putSingleChunkObject(prepare *protocol.Prepare) *protocol.Outcome {
 	write := prepare.Write
 	object := schema.ObjectRow{Kind: schema.ObjectSingleChunk, Chunk: schema.NewChunkRow(prepare)}
+	if refusal := m.checkRequestedLock(write.Owner.Bucket, write.Lock); refusal != nil {
+		return refusal
+	}
+	object.Lock = schema.NewLock(write.Lock)
 	object.SetAttributes(m.unixMillis, write.Digests, write.Headers)
 	name := ObjectName{write.Owner.Bucket, write.Owner.Key}
 	if refusal := m.replaceObject(name, &object, write.Condition, prepare.TransactionId); refusal != nil {
@@ -101,7 +105,10 @@ func addVersionID(outcome *protocol.Outcome, object *schema.ObjectRow) *protocol
 }
 
 func (m *Machine) putEmptyObject(put *protocol.PutEmptyObject) *protocol.Outcome {
-	object := schema.ObjectRow{Kind: schema.ObjectEmpty}
+	if refusal := m.checkRequestedLock(put.Bucket, put.Lock); refusal != nil {
+		return refusal
+	}
+	object := schema.ObjectRow{Kind: schema.ObjectEmpty, Lock: schema.NewLock(put.Lock)}
 	object.SetAttributes(m.unixMillis, put.Digests, put.Headers)
 	refusal := m.replaceObject(ObjectName{put.Bucket, put.Key}, &object, put.Condition, afterAllTransactions)
 	if refusal != nil {
@@ -128,7 +135,8 @@ func (m *Machine) deleteObject(deletion *protocol.DeleteObject) *protocol.Outcom
 }
 
 func validateEmptyPut(put *protocol.PutEmptyObject) error {
-	return cmp.Or(protocol.ValidateKey(put.Key), protocol.ValidateHeaders(put.Headers), validateDigests(put.Digests))
+	return cmp.Or(protocol.ValidateKey(put.Key), protocol.ValidateHeaders(put.Headers), validateDigests(put.Digests),
+		put.Lock.Validate())
 }
 
 func validateDeletion(deletion *protocol.DeleteObject) error {

@@ -157,7 +157,7 @@ func checkBucketReplacement(b *bucket, nextValue []byte) (isKept bool, refusal *
 	if b.hasVersioning() && next.Versioning == protocol.Versioning_VERSIONING_UNSET {
 		return false, newRefusal(protocol.Code_BUCKET_VERSIONED, "bucket %q has versioning, which cannot be unset", next.Name)
 	}
-	return true, nil
+	return true, checkKeepsLock(b, next.Lock, next.Versioning)
 }
 
 func decodeAccessKeySetting(id string, value []byte) (installSetting, error) {
@@ -175,10 +175,11 @@ func decodeAccessKeySetting(id string, value []byte) (installSetting, error) {
 func decodeBucketSetting(name string, value []byte) (installSetting, error) {
 	description := &protocol.Bucket{}
 	err := description.UnmarshalVT(value)
-	install := func(m *Machine, _ bool) {
+	install := func(m *Machine, isCommanded bool) {
 		if b := m.buckets.byName[name]; b == nil {
 			m.addBucket(description)
 		} else {
+			keepSuspension(b.Description.Lock, description.Lock, isCommanded)
 			b.Description = description
 			m.batch.setRecord(schema.MakeBucketKey(name), b.Bucket)
 		}

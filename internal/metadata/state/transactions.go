@@ -188,7 +188,8 @@ func (m *Machine) validateClientWrite(prepare *protocol.Prepare) error {
 		protocol.ValidateKey(write.Owner.Key),
 		validateRange("chunk index", chunkIndex, 0, maxChunksPerPart-1),
 		protocol.ValidateHeadersAtVersion(write.Headers, m.state.ClusterVersion),
-		validateDigests(write.Digests))
+		validateDigests(write.Digests),
+		write.Lock.Validate())
 }
 
 func validateVolumeIDs(ids []protocol.VolumeID, expectedCount int) error {

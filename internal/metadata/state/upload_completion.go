@@ -76,7 +76,7 @@ func getPartSizes(attempts []*metadatapb.Part, partIDs []uint64) ([]uint64, *pro
 func (m *Machine) putUploadedObject(
 	upload *protocol.Upload, partSizes []uint64, completion *protocol.CompleteUpload,
 ) (*schema.ObjectRow, *protocol.Outcome) {
-	object := &schema.ObjectRow{Kind: schema.ObjectUploaded, UploadID: upload.UploadId}
+	object := &schema.ObjectRow{Kind: schema.ObjectUploaded, UploadID: upload.UploadId, Lock: schema.NewLock(upload.Lock)}
 	object.IsEncryptedUpload = m.state.RootKeyHash != 0 && upload.UploadId > m.state.LastPlaintextId
 	for _, size := range partSizes {
 		object.Size += size

@@ -55,6 +55,9 @@ func (m *Machine) createUpload(creation *protocol.CreateUpload) *protocol.Outcom
 	if b == nil {
 		return NewBucketNotFound(description.Bucket)
 	}
+	if refusal := m.checkRequestedLock(description.Bucket, description.Lock); refusal != nil {
+		return refusal
+	}
 	id := schema.MakeUploadID(m.cells.Cell, m.allocateID())
 	description.UploadId, description.CreatedUnixMs = id, m.unixMillis
 	upload := &metadatapb.Upload{Description: description, BucketId: b.Id}
@@ -132,5 +135,5 @@ func getUploadName(upload *metadatapb.Upload) ObjectName {
 func validateUploadCreation(creation *protocol.CreateUpload) error {
 	upload := creation.Upload
 	return cmp.Or(protocol.ValidateKey(upload.GetKey()), protocol.ValidateHeaders(upload.GetHeaders()),
-		validateChecksumAlgorithm(upload.GetChecksumAlgorithm()))
+		validateChecksumAlgorithm(upload.GetChecksumAlgorithm()), upload.GetLock().Validate())
 }

@@ -8,7 +8,9 @@ import (
 
 // allActionsByVersion holds the bits of Grant.Actions that each cluster version allows. The first release has no such
 // field.
-var allActionsByVersion = [protocol.SupportedClusterVersion + 1]uint32{0, 0x7f, 0x7f, protocol.AllActions}
+var allActionsByVersion = [protocol.SupportedClusterVersion + 1]uint32{
+	0, protocol.Version2Actions, protocol.Version2Actions, protocol.AllActions,
+}
 
 // validateValuesAtVersion refuses the values of existing fields that need a higher cluster version (R18), which
 // CheckVersion does not see. The rules' own validation has no version, and allows those of the highest.
