@@ -71,8 +71,9 @@ func AbortOpenUploads(ctx context.Context, goClient *client.Client, bucket strin
 }
 
 // CheckEndState returns nil if the cluster is healthy, nothing is in doubt or staged, and the volumes hold 3 intact
-// replicas of every chunk and no others. An idle cluster without open uploads must reach that state once repair has
-// finished and the deletion grace and protocol.LeaseDuration have passed, so callers poll it.
+// replicas or all fragments of every chunk and no others. An idle cell without open uploads or copies of slots must
+// reach that state once repair has finished, a backup has followed the last conversion, and the deletion grace and
+// protocol.LeaseDuration have passed, so callers poll it.
 func CheckEndState(ctx context.Context, admin *operator.Client) error {
 	report, err := admin.GetReport(ctx)
 	switch {
@@ -84,22 +85,35 @@ func CheckEndState(ctx context.Context, admin *operator.Client) error {
 		return fmt.Errorf("%d transactions are in doubt and %d bytes are staged",
 			report.InDoubtCount, report.Usage.StagedBytes)
 	}
-	if err := checkReplicas(ctx, admin, false); err != nil {
+	status, err := admin.GetLeaderStatus(ctx)
+	if err != nil {
 		return err
 	}
-	return checkReplicas(ctx, admin, true)
+	stripes := status.Stripes.GetCounts()
+	if count := stripes.GetFormerChunkCount(); count > 0 {
+		return fmt.Errorf("%d stripes have former replicas", count)
+	}
+	var surplusCount int
+	for _, shape := range stripes.GetShapes() {
+		surplusCount += int(shape.ChunkCount) * (protocol.GetStripeLayout(shape).CountShards() - protocol.ReplicaCount)
+	}
+	if err := checkReplicas(ctx, admin, surplusCount, false); err != nil {
+		return err
+	}
+	return checkReplicas(ctx, admin, surplusCount, true)
 }
 
-func checkReplicas(ctx context.Context, admin *operator.Client, isDeep bool) error {
+// checkReplicas takes the number of fragments by which all stripes exceed protocol.ReplicaCount.
+func checkReplicas(ctx context.Context, admin *operator.Client, surplusCount int, isDeep bool) error {
 	result, err := fsck.CheckCluster(ctx, admin, fsck.Options{IsDeep: isDeep, OnProgress: func(string) {}})
 	switch {
 	case err != nil:
 		return err
 	case result.ProblemCount > 0:
 		return fmt.Errorf("fsck found %d problems, first %+v", result.ProblemCount, result.Problems[0])
-	case result.StoredReplicaCount != protocol.ReplicaCount*result.ChunkCount:
-		return fmt.Errorf("volumes store %d replicas, expected %d",
-			result.StoredReplicaCount, protocol.ReplicaCount*result.ChunkCount)
+	case result.StoredReplicaCount != protocol.ReplicaCount*result.ChunkCount+surplusCount:
+		return fmt.Errorf("volumes store %d replicas and fragments, expected %d",
+			result.StoredReplicaCount, protocol.ReplicaCount*result.ChunkCount+surplusCount)
 	}
 	return nil
 }

@@ -37,11 +37,13 @@ type feedReplay struct {
 	causes map[Event]*eventCause
 	keys   map[string]versionedState
 	cells  map[int]*cellReplay
+	// allowsGaps is Operation.MovesSlots. The causes and the last listing still reveal a missing event.
+	allowsGaps bool
 	// endTime is the start of the last read that reached the end of the feed.
 	endTime time.Duration
 }
 
-// cellReplay is the state of the events of one cell, which are in the order of their changes. No slot may move.
+// cellReplay is the state of the events of one cell, which are in the order of their changes.
 type cellReplay struct {
 	lastSequence int64
 	// minTime precedes the changes of all further events.
@@ -54,7 +56,7 @@ type cellReplay struct {
 func checkFeeds(operations []Operation) (violations []error) {
 	for _, operation := range operations {
 		if operation.EnablesFeed && operation.Outcome == OutcomeOK {
-			if err := checkFeed(operations, operation.Key); err != nil {
+			if err := checkFeed(operations, operation.Key, operation.MovesSlots); err != nil {
 				violations = append(violations, fmt.Errorf("%w: prefix %q: %w", ErrWrongFeed, operation.Key, err))
 			}
 		}
@@ -62,12 +64,13 @@ func checkFeeds(operations []Operation) (violations []error) {
 	return violations
 }
 
-func checkFeed(operations []Operation, prefix string) error {
+func checkFeed(operations []Operation, prefix string, allowsGaps bool) error {
 	replay := feedReplay{
 		configurations: collectConfigurations(operations),
 		causes:         collectCauses(operations, prefix),
 		keys:           make(map[string]versionedState),
 		cells:          make(map[int]*cellReplay),
+		allowsGaps:     allowsGaps,
 	}
 	var finalVersions []Version
 	for _, operation := range operations {
@@ -138,7 +141,10 @@ func collectCauses(operations []Operation, prefix string) map[Event]*eventCause 
 func (r *feedReplay) applyEvent(event Event) error {
 	cell := cmp.Or(r.cells[event.Cell], &cellReplay{})
 	r.cells[event.Cell], cell.minTime = cell, max(cell.minTime, r.endTime)
-	if cell.lastSequence++; event.Sequence != cell.lastSequence {
+	if cell.lastSequence++; r.allowsGaps {
+		cell.lastSequence = max(cell.lastSequence, event.Sequence)
+	}
+	if event.Sequence != cell.lastSequence {
 		return fmt.Errorf("does not have sequence %d", cell.lastSequence)
 	}
 	state, version := r.keys[event.Key], storedVersion{id: cmp.Or(event.VersionID, nullVersionID), etag: event.ETag}

@@ -29,7 +29,8 @@ type FeedReader struct {
 // EnableFeed enables the feed of an empty bucket, all of whose keys will start with prefix. Check then requires a call
 // of FeedReader.ReadToEnd between the last change and Recorder.ReadAllKeys.
 func (r *Recorder) EnableFeed(ctx context.Context, store ClientStore, prefix string) (*FeedReader, error) {
-	operation := r.recordCall(store, Operation{Kind: KindConfigure, Key: prefix, EnablesFeed: true},
+	operation := Operation{Kind: KindConfigure, Key: prefix, EnablesFeed: true, MovesSlots: r.MovesSlots}
+	operation = r.recordCall(store, operation,
 		func(*Operation) error { return store.client.EnableFeed(ctx, store.bucket, nil) })
 	if operation.Outcome != OutcomeOK {
 		return nil, fmt.Errorf("enable the feed: %v", operation)

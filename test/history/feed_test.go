@@ -64,3 +64,13 @@ func TestCheckOfFeed(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckOfFeedWithMoves(t *testing.T) {
+	enableFeed := Operation{Kind: KindConfigure, EnablesFeed: true, MovesSlots: true, Outcome: OutcomeOK}
+	putA, putB, listB := newSuccess(KindPut, ":a"), newSuccess(KindPut, ":b"), newVersionListing("null:b")
+
+	require.NoError(t, checkSequence(enableFeed, putA, newFeedRead(1, putA), putB, newFeedRead(3, putB), listB))
+	require.ErrorContains(t, checkSequence(enableFeed, putA, newFeedRead(2, putA), putB, newFeedRead(2, putB), listB),
+		"not have sequence 3")
+	require.ErrorContains(t, checkSequence(enableFeed, putA, putB, newFeedRead(2, putB), listB), "expected at least 1")
+}

@@ -103,6 +103,8 @@ type Operation struct {
 	Versioning  Versioning   `json:"versioning,omitempty"`
 	Rules       []ExpiryRule `json:"rules,omitempty"`
 	EnablesFeed bool         `json:"enables_feed,omitempty"`
+	// MovesSlots is Recorder.MovesSlots. Each move leaves a gap in the sequence numbers of the enabled feed.
+	MovesSlots bool `json:"moves_slots,omitempty"`
 	// These are the result of KindWatch.
 	Events         []Event `json:"events,omitempty"`
 	ReachesFeedEnd bool    `json:"reaches_feed_end,omitempty"`

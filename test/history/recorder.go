@@ -17,6 +17,9 @@ const maxRetryCount = 2
 
 // Recorder sends requests and records them. It is safe for concurrent use.
 type Recorder struct {
+	// MovesSlots declares that slots move between cells during the history. Set it before EnableFeed.
+	MovesSlots bool
+
 	startTime time.Time
 
 	mutex      sync.Mutex

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log"
 	"os"
 	"os/signal"
@@ -14,13 +15,14 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/test/history"
 )
 
 // cluster holds connections that last until the process exits.
 type cluster struct {
-	admin    *operator.Client
+	cells    *operator.Cells
 	goClient *client.Client
 	recorder *history.Recorder
 	buckets  []*bucket
@@ -39,18 +41,21 @@ func connectToCluster(ctx context.Context) (*cluster, error) {
 		return nil, err
 	}
 	coordinators := strings.Split(*coordinatorAddresses, ",")
-	c := &cluster{admin: operator.NewClient(network, coordinators)}
+	c := &cluster{cells: operator.NewCells(network, []routing.Seed{{Addresses: coordinators}})}
 	c.goClient, err = client.New(client.Config{
 		Coordinators: coordinators, Dialer: network, CacheBytes: client.CacheDisabled,
 	})
 	if err != nil {
 		return nil, err
 	}
-	err = operator.WaitUntil(ctx, func() error { return c.admin.CheckWritable(ctx, protocol.ReplicaCount) })
+	err = operator.WaitUntil(ctx, func() error {
+		return c.cells.GetFirstCell().CheckWritable(ctx, protocol.ReplicaCount)
+	})
 	if err != nil {
 		return nil, err
 	}
 	c.recorder = history.NewRecorder()
+	c.recorder.MovesSlots = *movesSlots
 	log.Printf("the history's times count from %s", time.Now().Format(time.RFC3339Nano))
 	plain, err := c.createBucket(ctx, "plain/", client.Grant{CanWrite: true})
 	c.buckets = []*bucket{plain}
@@ -111,6 +116,17 @@ func (c *cluster) waitForEndState(ctx context.Context) (err error) {
 		for _, bucket := range c.buckets {
 			err = errors.Join(err, history.AbortOpenUploads(ctx, c.goClient, bucket.name))
 		}
-		return errors.Join(err, history.CheckEndState(ctx, c.admin))
+		// The probe discovers the cells that were added during the workload.
+		if _, probeErr := c.cells.ProbeAllCells(ctx); probeErr != nil {
+			return probeErr
+		}
+		for _, cell := range c.cells.ListCells(ctx) {
+			if cellErr := history.CheckEndState(ctx, cell.Client); cellErr != nil {
+				time.Sleep(time.Second) // Each check looks up every key.
+				return errors.Join(err, fmt.Errorf("cell %d: %w", cell.Number, cellErr))
+			}
+			log.Printf("cell %d has reached its end state", cell.Number)
+		}
+		return err
 	})
 }

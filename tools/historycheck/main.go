@@ -33,6 +33,7 @@ var (
 		"longest time without an acknowledged put; set it above the longest fault")
 	skipsEndState = flag.Bool("skip-end-state", false,
 		"check only the history and the final reads, as is necessary beside other clients")
+	movesSlots = flag.Bool("moves-slots", false, "expect slots to move between cells, which leaves gaps in feeds")
 	seed       = flag.Uint64("seed", 1, "seed of the workload")
 	outputFile = flag.String("output", "", "`file` to write the history to, as gzipped JSON lines")
 	inputFile  = flag.String("input", "", "check the history in this `file` instead of recording one")

@@ -1,33 +1,26 @@
-"""Random, overlapping faults within the fault bounds of docs/guarantees.md."""
+"""The faults of processes, networks, disks and clocks, which may overlap."""
 
+import itertools
 import random
 import signal
 import time
-from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from typing import TypeVar
 
 from machines import disk_faults
-from machines.random_faults import (
-    CLOCK_OFFSETS_SECONDS,
-    MAX_FAILED_STARTS,
-    MAX_GATEWAY_OFFSET_SECONDS,
-    MAX_OUTAGE_SECONDS,
-)
+from machines.random_faults import CLOCK_OFFSETS_SECONDS, MAX_GATEWAY_OFFSET_SECONDS, MAX_OUTAGE_SECONDS
 
 from .cluster import Cluster
-from .nodes import DRIVER_HOST, Node, Process, apply_firewall_rules
+from .nodes import Node, Process, apply_firewall_rules
 
-MEAN_GAP_SECONDS = 3
-POLL_SECONDS = 0.1
 PARTITION_SECONDS = (6, 12)
 MAX_MONOTONIC_STEP_SECONDS = 40 * 86_400
-FAILED_START_SECONDS = 5
-FAULT_WEIGHTS = {"signal": 35, "partition": 12, "power-loss": 10, "disk": 20, "clock": 23}
 
-# Each step of a fault yields the seconds until its next step.
-Steps = Iterator[float]
+# Each stage of a fault yields the seconds until its next stage.
+Stages = Iterator[float]
+Target = TypeVar("Target", bound=Process)
 
 
 @dataclass
@@ -35,12 +28,12 @@ class Fault:
     """A fault in progress. No other fault stops or starts its processes."""
 
     processes: Sequence[Process]
-    steps: Steps
+    stages: Stages
     due_time: float = 0
 
 
-def run_concurrently(action: Callable[[Node], None], nodes: list[Node]) -> Steps:
-    """Call action for each of nodes, without delaying the steps of other faults."""
+def run_concurrently(action: Callable[[Target], None], nodes: list[Target]) -> Stages:
+    """Call action for each of nodes, without delaying the stages of other faults."""
     with ThreadPoolExecutor(len(nodes)) as threads:
         futures = [threads.submit(action, node) for node in nodes]
         while not all(future.done() for future in futures):
@@ -66,141 +59,100 @@ def copy_or_revert_disk(node: Node) -> None:
     node.start_process()
 
 
-class FaultPeriod:
-    """Faults with fixed targets: 2 volumes lose data, 1 coordinator has a wrong clock, and at most 1 loses data.
+class Injector:
+    """Begins faults and undoes them. The methods that return a bool do nothing if their targets have a fault."""
 
-    An old disk of a witness beside a coordinator that has lost data exceeds the bounds. So periods with an even index
-    have the latter, and the others the former.
-    """
-
-    def __init__(self, cluster: Cluster, seed: int, index: int) -> None:
-        self.cluster, self.generator = cluster, random.Random(f"{seed} {index}")
-        self.reverts_volumes = index % 2 == 1
-        self.disk_nodes = self.generator.sample(cluster.volumes, 2)
-        if not self.reverts_volumes:
-            self.disk_nodes.append(self.generator.choice(cluster.coordinators))
-        self.clock_coordinator = self.generator.choice(cluster.coordinators)
+    def __init__(self, cluster: Cluster, generator: random.Random) -> None:
+        self.cluster, self.generator = cluster, generator
         self.faults: list[Fault] = []
-        self.is_partitioned = False
-        self.exit_counts: Counter[Process] = Counter()
-        self.restart_times: dict[Process, float] = {}
-
-    def inject_faults(self, deadline: float) -> None:
-        """Begin faults until deadline, undo them, and repair the disks."""
-        names = " ".join(node.name for node in self.disk_nodes)
-        self.cluster.record_event(f"period disks: {names}; clock: {self.clock_coordinator.name}")
-        next_time = time.monotonic()
-        while time.monotonic() < deadline or self.faults:
-            self.restart_exited_processes()
-            if next_time <= time.monotonic() < deadline:
-                self.begin_fault()
-                next_time = time.monotonic() + self.generator.expovariate(1 / MEAN_GAP_SECONDS)
-            for fault in [fault for fault in self.faults if fault.due_time <= time.monotonic()]:
-                if (delay := next(fault.steps, None)) is None:
-                    self.faults.remove(fault)
-                else:
-                    fault.due_time = time.monotonic() + delay
-            time.sleep(POLL_SECONDS)
-        self.restart_exited_processes()
-        for node in self.cluster.nodes:
-            node.set_clock_offset(0)
-        self.cluster.record_event("period-end")
-        self.cluster.repair_disks(self.disk_nodes)
+        self.partition_numbers = itertools.count()
+        self.partition_count = 0
 
     def is_available(self, process: Process) -> bool:
         return not any(process in fault.processes for fault in self.faults)
 
-    def restart_exited_processes(self) -> None:
-        for process in [*self.cluster.nodes, *self.cluster.mirrors]:
-            if process.is_running() or not self.is_available(process):
-                continue
-            self.cluster.record_event(f"exit {process.describe_exit()}")
-            if time.monotonic() - self.restart_times.get(process, 0) > FAILED_START_SECONDS:
-                self.exit_counts[process] = 0
-            self.exit_counts[process] += 1
-            if process not in self.disk_nodes:
-                self.cluster.record_check(False, f"{process.describe_exit()} without a disk fault")
-            if self.exit_counts[process] > MAX_FAILED_STARTS + 1:
-                raise RuntimeError(f"{process.name} does not start")
-            keeps_exiting = self.exit_counts[process] > MAX_FAILED_STARTS
-            if keeps_exiting and isinstance(process, Node) and process in self.disk_nodes:
-                self.cluster.record_check(False, f"{process.name} does not start on damaged files, and is emptied")
-                disk_faults.delete_directory(process.data_directory)
-            process.start_process()
-            self.restart_times[process] = time.monotonic()
+    def begin_fault(self, processes: Sequence[Process], stages: Stages) -> bool:
+        if not all(map(self.is_available, processes)):
+            return False
+        self.faults.append(Fault(processes, stages))
+        self.advance_fault(self.faults[-1])
+        return True
 
-    def begin_fault(self) -> None:
-        cluster, generator = self.cluster, self.generator
-        kind = generator.choices(list(FAULT_WEIGHTS), list(FAULT_WEIGHTS.values()))[0]
-        if kind == "signal":
-            process = generator.choice([*cluster.nodes, *cluster.coordinators, *cluster.mirrors])
-            if self.is_available(process):
-                self.faults.append(Fault([process], self.interrupt_process(process)))
-        elif kind == "partition" and not self.is_partitioned:
-            self.faults.append(Fault([], self.partition_network()))
-        elif kind == "power-loss":
-            nodes = cluster.coordinators + cluster.volumes
-            subsets = [generator.sample(nodes, count) for count in (1, 3)]
-            nodes = generator.choice([nodes, cluster.coordinators, cluster.volumes, *subsets])
-            if nodes := [node for node in nodes if self.is_available(node)]:
-                self.faults.append(Fault(nodes, self.cut_power(nodes)))
-        elif kind == "disk" and self.is_available(node := generator.choice(self.disk_nodes)):
-            self.inject_disk_fault(node)
-        elif kind == "clock":
-            other_node = generator.choice(cluster.volumes + cluster.gateways)
-            self.step_clock(generator.choice([self.clock_coordinator, other_node]))
-
-    def interrupt_process(self, process: Process) -> Steps:
-        number = self.generator.choice([signal.SIGKILL, signal.SIGSTOP])
-        self.cluster.record_event(f"{number.name} {process.name}")
-        process.send_signal(number)
-        yield self.generator.uniform(0, MAX_OUTAGE_SECONDS)
-        if number == signal.SIGSTOP:
-            process.send_signal(signal.SIGCONT)
+    def advance_fault(self, fault: Fault) -> None:
+        if (delay := next(fault.stages, None)) is None:
+            self.faults.remove(fault)
         else:
-            process.restart_process()
-        self.cluster.record_event(f"resumed {process.name}")
+            fault.due_time = time.monotonic() + delay
 
-    def partition_network(self) -> Steps:
-        """Drop packets between a few nodes and all or half of the other hosts, in one or both directions."""
-        cluster, generator = self.cluster, self.generator
-        nodes = generator.sample(cluster.coordinators, generator.randint(0, 2))
-        inner_hosts = {node.host for node in nodes + generator.sample(cluster.nodes, generator.randint(1, 4))}
-        hosts = sorted({DRIVER_HOST, *(node.host for node in cluster.nodes)} - inner_hosts)
-        outer_hosts = set(generator.choice([hosts, generator.sample(hosts, len(hosts) // 2)]))
-        direction = generator.choice(["both", "both", "inbound", "outbound"])
-        cluster.record_event(f"partition {direction} {sorted(inner_hosts)} {sorted(outer_hosts)}")
+    def advance_due_faults(self) -> None:
+        for fault in [fault for fault in self.faults if fault.due_time <= time.monotonic()]:
+            self.advance_fault(fault)
+
+    def interrupt_process(self, process: Process, restarts_process: bool = True) -> bool:
+        def run_stages() -> Stages:
+            number = self.generator.choice([signal.SIGKILL, signal.SIGSTOP])
+            process.send_signal(number)
+            self.cluster.record_event(f"{number.name} {process.name}")
+            yield self.generator.uniform(0, MAX_OUTAGE_SECONDS)
+            if number == signal.SIGSTOP:
+                process.send_signal(signal.SIGCONT)
+            elif restarts_process:
+                process.restart_process()
+            self.cluster.record_event(f"resumed {process.name}")
+
+        return process.is_running() and self.begin_fault([process], run_stages())
+
+    def partition_network(self, inner_hosts: set[str], outer_hosts: set[str], paused_node: Node | None = None) -> bool:
+        """Drop packets between the two sets in one or both directions. paused_node waits until that is in effect."""
+        nodes, table = self.cluster.list_nodes(), f"partition{next(self.partition_numbers)}"
+        direction = self.generator.choice(["both", "both", "inbound", "outbound"])
         # The receiver drops the packets, because a sender's kernel would report a local drop to TCP.
-        rules = "add table ip faults\nadd chain ip faults input { type filter hook input priority 0; }\n"
-        inner, outer = ", ".join(inner_hosts), ", ".join(outer_hosts)
-        for name, sources, destinations in [("inbound", outer, inner), ("outbound", inner, outer)]:
+        rules = f"add table ip {table}\nadd chain ip {table} input {{ type filter hook input priority 0; }}\n"
+        receivers: set[str] = set()
+        for name, sources, targets in [("inbound", outer_hosts, inner_hosts), ("outbound", inner_hosts, outer_hosts)]:
             if direction in (name, "both"):
-                rules += f"add rule ip faults input ip saddr {{ {sources} }} ip daddr {{ {destinations} }} drop\n"
-        apply_firewall_rules(cluster.nodes, rules)
-        self.is_partitioned = True
-        yield generator.uniform(*PARTITION_SECONDS)
-        apply_firewall_rules(cluster.nodes, "delete table ip faults\n")
-        self.is_partitioned = False
-        cluster.record_event("partition-end")
+                condition = f"ip saddr {{ {', '.join(sources)} }} ip daddr {{ {', '.join(targets)} }}"
+                rules += f"add rule ip {table} input {condition} drop\n"
+                receivers |= targets
 
-    def cut_power(self, nodes: list[Node]) -> Steps:
+        def run_stages() -> Stages:
+            if paused_node:
+                paused_node.send_signal(signal.SIGSTOP)
+            self.cluster.record_event(f"partition {table} {direction} {sorted(inner_hosts)} {sorted(outer_hosts)}")
+            apply_firewall_rules(nodes, receivers, rules)
+            if paused_node:
+                paused_node.send_signal(signal.SIGCONT)
+            self.partition_count += 1
+            yield self.generator.uniform(*PARTITION_SECONDS)
+            apply_firewall_rules(nodes, receivers, f"delete table ip {table}\n")
+            self.partition_count -= 1
+            self.cluster.record_event(f"partition-end {table}")
+
+        return (not paused_node or self.is_available(paused_node)) and self.begin_fault([], run_stages())
+
+    def cut_power(self, candidates: list[Node]) -> bool:
+        nodes = [node for node in candidates if self.is_available(node)]
         names = " ".join(node.name for node in nodes)
-        self.cluster.record_event(f"power-loss {names}")
-        for node in nodes:
-            node.send_signal(signal.SIGKILL)
-        for node in nodes:
-            node.shut_down_disk()
-        yield self.generator.uniform(0, MAX_OUTAGE_SECONDS)
-        yield from run_concurrently(restore_power, self.generator.sample(nodes, len(nodes)))
-        self.cluster.record_event(f"resumed {names}")
 
-    def inject_disk_fault(self, node: Node) -> None:
-        may_revert = self.reverts_volumes or node.role == "coordinator"
+        def run_stages() -> Stages:
+            for node in nodes:
+                node.send_signal(signal.SIGKILL)
+            self.cluster.record_event(f"power-loss {names}")
+            for node in nodes:
+                node.shut_down_disk()
+            yield self.generator.uniform(0, MAX_OUTAGE_SECONDS)
+            yield from run_concurrently(restore_power, self.generator.sample(nodes, len(nodes)))
+            self.cluster.record_event(f"resumed {names}")
+
+        return bool(nodes) and self.begin_fault(nodes, run_stages())
+
+    def inject_disk_fault(self, node: Node, may_revert: bool) -> bool:
+        if not self.is_available(node):
+            return False
         kind = self.generator.choices(["damaged-disk", "empty-disk", "old-disk"], [6, 1, 6 * may_revert])[0]
         if kind == "old-disk":
             self.cluster.record_event(f"{kind if node.old_copy.exists() else 'copied-disk'} {node.name}")
-            self.faults.append(Fault([node], run_concurrently(copy_or_revert_disk, [node])))
-            return
+            return self.begin_fault([node], run_concurrently(copy_or_revert_disk, [node]))
         stops_node = self.generator.random() < 0.5
         if stops_node:
             node.stop_process()
@@ -212,6 +164,7 @@ class FaultPeriod:
         self.cluster.record_event(f"{kind} {node.name} {', '.join(details)}")
         if stops_node:
             node.start_process()
+        return True
 
     def step_clock(self, node: Node) -> None:
         offset = self.generator.choice(CLOCK_OFFSETS_SECONDS)

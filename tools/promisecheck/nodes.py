@@ -3,16 +3,19 @@
 import contextlib
 import fcntl
 import os
+import re
 import signal
 import struct
 import subprocess
 import urllib.request
+from http.client import HTTPException
 from pathlib import Path
 
 from machines.nodes import wait_until
 
 SUBNET = "10.77.0"
 DRIVER_HOST = f"{SUBNET}.1"
+MAX_HOST_NUMBER = 130
 METRICS_PORT = 9900
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
@@ -23,10 +26,20 @@ def run_program(*arguments: str | Path, input_text: str = "") -> None:
     subprocess.run(arguments, input=input_text, text=True, check=True, stdout=subprocess.DEVNULL)
 
 
+def format_hardware_address(host: str) -> str:
+    return f"02:00:00:00:00:{int(host.rpartition('.')[2]):02x}"
+
+
+def list_neighbour_commands(device: str) -> list[str]:
+    """Return commands for permanent ARP entries, because the limit of dynamic ones is shared by all namespaces."""
+    hosts = [f"{SUBNET}.{number}" for number in range(1, MAX_HOST_NUMBER + 1)]
+    return [f"neighbour add {host} lladdr {format_hardware_address(host)} dev {device}" for host in hosts]
+
+
 def create_bridge() -> None:
     commands = ["link set lo up", "link add name hub up type bridge", f"address add {DRIVER_HOST}/24 dev hub"]
     # Without its own hardware address, a bridge changes it whenever a port is added.
-    commands.append("link set hub address 02:00:00:00:00:01")
+    commands += [f"link set hub address {format_hardware_address(DRIVER_HOST)}", *list_neighbour_commands("hub")]
     run_program("ip", "-batch", "-", input_text="\n".join(commands))
 
 
@@ -82,8 +95,8 @@ class Process:
 class Node(Process):
     """A coordinator, volume or gateway on the bridge. The first two have an ext4 file system on a loop device."""
 
-    def __init__(self, directory: Path, role: str, index: int, address: str, binary: Path, flags: list[str]) -> None:
-        super().__init__(directory, f"{role}-{index}", binary, [role, f"--listen={address}", *flags])
+    def __init__(self, directory: Path, role: str, name: str, address: str, binary: Path, flags: list[str]) -> None:
+        super().__init__(directory, name, binary, [role, f"--listen={address}", *flags])
         self.role, self.address, self.host = role, address, address.partition(":")[0]
         self.mount_point = directory / "data" / self.name
         self.image = self.mount_point.with_suffix(".img")
@@ -102,10 +115,11 @@ class Node(Process):
         namespace_file.touch()
         run_program("unshare", f"--net={namespace_file}", "true")
         self.command_prefix = ["nsenter", f"--net={namespace_file}"]
-        link = f"link add name {self.name} up master hub type veth peer name eth0 netns"
+        link = f"link add name port-{self.host.rpartition('.')[2]} up master hub type veth peer name eth0 netns"
         run_program("ip", *link.split(), namespace_file)
-        commands = f"link set lo up\nlink set eth0 up\naddress add {self.host}/24 dev eth0"
-        run_program(*self.command_prefix, "ip", "-batch", "-", input_text=commands)
+        commands = ["link set lo up", f"link set eth0 address {format_hardware_address(self.host)} up"]
+        commands += [f"address add {self.host}/24 dev eth0", *list_neighbour_commands("eth0")]
+        run_program(*self.command_prefix, "ip", "-batch", "-", input_text="\n".join(commands))
 
     def is_ready(self) -> bool:
         try:
@@ -113,6 +127,15 @@ class Node(Process):
         except OSError:
             return False
         return True
+
+    def fetch_metrics(self) -> dict[str, float]:
+        """Return the metrics of Zalstore that have no labels, or none if the node does not answer."""
+        try:
+            with urllib.request.urlopen(f"http://{self.host}:{METRICS_PORT}/metrics", timeout=0.5) as response:
+                text = response.read().decode()
+        except (OSError, HTTPException):
+            return {}
+        return {name: float(value) for name, value in re.findall(r"^zalstore_(\w+) (\S+)$", text, re.MULTILINE)}
 
     def mount_disk(self) -> None:
         run_program("mount", "-o", "loop,discard", self.image, self.mount_point)
@@ -132,7 +155,8 @@ class Node(Process):
         self.mount_disk()
 
 
-def apply_firewall_rules(nodes: list[Node], rules: str) -> None:
-    """Run the nftables commands of rules in the network namespaces of the driver and of nodes."""
-    for command_prefix in [[], *(node.command_prefix for node in nodes)]:
-        run_program(*command_prefix, "nft", "-f", "-", input_text=rules)
+def apply_firewall_rules(nodes: list[Node], hosts: set[str], rules: str) -> None:
+    """Run the nftables commands of rules in the network namespaces of hosts, which are those of nodes or the driver."""
+    command_prefixes = {DRIVER_HOST: []} | {node.host: node.command_prefix for node in nodes}
+    for host in hosts:
+        run_program(*command_prefixes[host], "nft", "-f", "-", input_text=rules)

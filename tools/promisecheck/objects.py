@@ -2,7 +2,7 @@
 
 import functools
 import hashlib
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from concurrent.futures import ProcessPoolExecutor
 from http import HTTPStatus
 from http.client import HTTPConnection
@@ -77,16 +77,24 @@ def read_contents(endpoint: Endpoint, versions: list[Version]) -> dict[Version, 
     return {version: read_content(endpoint, connection, version) for version in versions}
 
 
-def read_snapshot(endpoint: Endpoint, buckets: list[str]) -> Snapshot:
-    listed: dict[str, list[Version]] = {"Versions": [], "DeleteMarkers": []}
+def list_versions(endpoint: Endpoint, buckets: list[str]) -> Iterator[tuple[Version, Any]]:
+    """Yield each version and delete marker with its row of the listing."""
     for bucket in buckets:
         for page in get_client(endpoint).get_paginator("list_object_versions").paginate(Bucket=bucket):
-            for field, versions in listed.items():
-                for row in page.get(field, []):
-                    versions.append(Version(bucket, row["Key"], row["VersionId"], row["IsLatest"]))
-    snapshot: Snapshot = dict.fromkeys(listed["DeleteMarkers"])
+            for row in page.get("Versions", []) + page.get("DeleteMarkers", []):
+                yield Version(bucket, row["Key"], row["VersionId"], row["IsLatest"]), row
+
+
+def list_dates(endpoint: Endpoint, buckets: list[str]) -> dict[Version, str]:
+    return {version: str(row["LastModified"]) for version, row in list_versions(endpoint, buckets)}
+
+
+def read_snapshot(endpoint: Endpoint, buckets: list[str]) -> Snapshot:
+    has_content = {version: "ETag" in row for version, row in list_versions(endpoint, buckets)}
+    snapshot: Snapshot = dict.fromkeys(has_content)
+    versions = [version for version in has_content if has_content[version]]
     with ProcessPoolExecutor(READER_COUNT) as readers:
-        shards = [listed["Versions"][index::READER_COUNT] for index in range(READER_COUNT)]
+        shards = [versions[index::READER_COUNT] for index in range(READER_COUNT)]
         for contents in readers.map(functools.partial(read_contents, endpoint), shards):
             snapshot.update(contents)
     return snapshot

@@ -1,4 +1,4 @@
-"""A backup, further writes, the loss of all coordinators, and "Disaster recovery" of docs/operations.md."""
+"""A backup, further writes, a move, the loss of one cell's coordinators, and docs/disaster-recovery.md."""
 
 import hashlib
 import io
@@ -10,12 +10,16 @@ from pathlib import Path
 
 from machines.disk_faults import delete_directory
 
-from .cluster import Cluster
+from . import conversions
+from .cell import Cell
+from .cluster import BACKUP_DIRECTORY, Cluster
+from .moves import BACKUP_FLAG, SlotMover
 from .objects import Content, Endpoint, Snapshot, check_equality, get_client, read_snapshot, select_current_objects
 
 BUCKETS = ["restore-plain", "restore-versioned"]
 LARGE_OBJECT_BYTES = 9 << 20
 RECLAMATION_SECONDS = 10
+MOVED_SLOT_COUNT = 400
 CONTENT_REFUSAL_PATTERN = r'^"([^/]+)/(.+)" is unchanged: .*a put would destroy its present content'
 
 
@@ -43,28 +47,29 @@ def create_buckets(endpoint: Endpoint) -> dict[tuple[str, str], Content]:
     return put_objects(endpoint, range(50))
 
 
-def restore_metadata(cluster: Cluster, backup_file: str) -> str:
-    """Follow "Most or all coordinators are lost", and return the new cluster ID."""
-    for node in cluster.coordinators + cluster.gateways:
+def restore_cell(cluster: Cluster, cell: Cell) -> str:
+    """Follow steps 1 to 3 of "Restore one of several cells", and return the cell's new cluster ID."""
+    for node in cell.coordinators:
         node.stop_process()
         delete_directory(node.data_directory)
-    first = cluster.coordinators[0]
+    first, latest_backup = cell.coordinators[0], max(Path(BACKUP_DIRECTORY).glob(f"cell-{cell.number}-*.zbak"))
     flags = [f"--data-dir={first.data_directory}", f"--advertise={first.address}", "--yes", "--json"]
-    cluster_id: str = json.loads(cluster.run_command("restore", backup_file, *flags))["cluster_id"]
-    for node in cluster.coordinators:
+    cluster_id: str = json.loads(cell.run_command("restore", str(latest_backup), *flags))["cluster_id"]
+    for node in cell.coordinators:
         node.start_process()
-    for node in cluster.volumes:
+    for node in cell.volumes:
         node.arguments.append(f"--move-to-cluster={cluster_id}")
         node.restart_process()
-    cluster.wait_until_volumes_are_writable()
-    cluster.start_gateways()
+    cell.wait_until_volumes_are_writable()
+    cluster.run_command("cell", "reconcile", "--yes")
+    cluster.run_command("backup", f"--dir={BACKUP_DIRECTORY}")
     return cluster_id
 
 
-def reinstate_writes(cluster: Cluster, lines: dict[tuple[str, str], str]) -> None:
+def reinstate_writes(cluster: Cluster, cell: Cell, lines: dict[tuple[str, str], str]) -> None:
     """Reinstate lines, and force only those that are refused because their key's present content still exists."""
     Path("confirmed.json").write_text("".join(lines.values()))
-    result = cluster.try_command("retained", "reinstate", "confirmed.json", "--yes")
+    result = cluster.try_command("retained", "reinstate", "confirmed.json", "--yes", *cell.flags)
     if result.returncode == 0:
         return
     refused_names = re.findall(CONTENT_REFUSAL_PATTERN, result.stderr, re.MULTILINE)
@@ -74,12 +79,12 @@ def reinstate_writes(cluster: Cluster, lines: dict[tuple[str, str], str]) -> Non
         raise RuntimeError(f"'retained reinstate' failed for a reason that does not permit --force: {result.stderr}")
     cluster.record_event(f"force the reinstatement of {len(forced_lines)} of {len(lines)} objects")
     Path("forced.json").write_text("".join(forced_lines))
-    cluster.run_command("retained", "reinstate", "forced.json", "--yes", "--force")
+    cell.run_command("retained", "reinstate", "forced.json", "--yes", "--force")
 
 
-def recover_writes(cluster: Cluster, acknowledged: dict[tuple[str, str], Content]) -> None:
+def recover_writes(cluster: Cluster, cell: Cell, acknowledged: dict[tuple[str, str], Content]) -> None:
     """Follow steps 1 and 2 of "Recover writes after a restore", with acknowledged as the application's records."""
-    result = cluster.try_command("retained", "recover")
+    result = cluster.try_command("retained", "recover", *cell.flags)
     cluster.record_check(result.returncode == 0, f"'retained recover' exits with {result.returncode}")
     confirmed_lines = {}
     for line in result.stdout.splitlines():
@@ -87,26 +92,38 @@ def recover_writes(cluster: Cluster, acknowledged: dict[tuple[str, str], Content
         name = write["bucket"], write["key"]
         if write["state"] == "recovered" and name in acknowledged and write["etag"] == acknowledged[name].etag:
             confirmed_lines[name] = line + "\n"
-    reinstate_writes(cluster, confirmed_lines)
+    cluster.record_check(bool(confirmed_lines), f"{len(confirmed_lines)} later writes were recovered")
+    reinstate_writes(cluster, cell, confirmed_lines)
 
 
-def check_restore(cluster: Cluster, endpoint: Endpoint, buckets: list[str], before: Snapshot) -> None:
-    """Check that a restore loses no acknowledged object. before is the present state of buckets."""
+def check_restore(mover: SlotMover, cell: Cell, endpoint: Endpoint, buckets: list[str], before: Snapshot) -> None:
+    """Check that a restore of cell loses no acknowledged object. before is the present state of buckets."""
+    cluster = mover.cluster
     # The manual says to repeat a backup that follows a volume's removal.
-    cluster.repeat_command("backup", "data/final.zbak")
+    cluster.repeat_command("backup", f"--dir={BACKUP_DIRECTORY}")
     later_writes = put_objects(endpoint, range(25, 100))
+    conversions.put_s3_rules(endpoint, BUCKETS)
+    conversions.wait_until_converted(endpoint, BUCKETS)
     deleted_names = [(bucket, f"photo-{index}") for bucket in BUCKETS for index in range(10)]
     expected = select_current_objects(before, buckets) | later_writes
     for bucket, key in deleted_names:
         get_client(endpoint).delete_object(Bucket=bucket, Key=key)
         del expected[bucket, key]
+    # The backup then owns slots whose replicas the cell has dropped.
+    first_slot = mover.owners.index(cell.number)
+    end_slot = [slot for slot, owner in enumerate(mover.owners) if owner == cell.number][:MOVED_SLOT_COUNT][-1] + 1
+    mover.move_slots((cell.number + 1) % len(cluster.cells), range(first_slot, end_slot))
     time.sleep(RECLAMATION_SECONDS)
 
-    cluster_id = restore_metadata(cluster, "data/final.zbak")
+    cluster_id = restore_cell(cluster, cell)
     for bucket, key in deleted_names:
         get_client(endpoint).delete_object(Bucket=bucket, Key=key)
-    recover_writes(cluster, later_writes)
-    cluster.run_command("retained", "release", "--yes")
+    recover_writes(cluster, cell, later_writes)
+    cluster.run_command("cell", "drop", BACKUP_FLAG)
+    cell.wait_until_healthy()
+    cell.run_command("retained", "release", "--yes")
+    for bucket in buckets:
+        cluster.run_command("bucket", "lifecycle", "resume", bucket, "--yes")
     cluster.run_command("rm", "--recursive", "--yes", f"recovered-{cluster_id}")
     cluster.run_command("bucket", "remove", f"recovered-{cluster_id}")
 

@@ -1,6 +1,7 @@
 """The phases of the promise check."""
 
 import argparse
+import functools
 import json
 import re
 import signal
@@ -10,39 +11,44 @@ from pathlib import Path
 
 from machines.nodes import wait_until
 
-from . import restore
-from .cluster import RECOVERY_TIMEOUT_SECONDS, Cluster
-from .faults import FaultPeriod
+from . import conversions, restore
+from .background import BackgroundTask
+from .cell import CELL_SIZES
+from .cluster import Cluster
+from .moves import SlotMover
 from .nodes import Process
-from .objects import Endpoint, check_equality, get_client, read_snapshot, select_current_objects
+from .objects import Endpoint, Snapshot, check_equality, get_client, list_dates, read_snapshot, select_current_objects
+from .periods import FaultPeriod
+from .record import RECOVERY_TIMEOUT_SECONDS
+from .step_faults import StepFaults
+from .steps import StepWatcher
+from .upgrade import upgrade_cluster
 
 DESTINATION_MANIFEST = Path("data/destination/cluster.json")
-# These rates keep a run of 30 minutes below 10 GB.
-WORKLOAD_FLAGS = "-workers=9 -feature-workers=9 -think-time=120ms -large-write-interval=60s -max-outage=30s".split()
+WORKLOAD_FLAGS = "-workers=9 -feature-workers=9 -large-write-interval=60s -max-outage=30s -moves-slots".split()
+MOVE_INTERVAL_SECONDS = 1
 
 
 def start_cluster(cluster: Cluster) -> Endpoint:
-    for node in cluster.coordinators + cluster.volumes:
-        node.start_process()
-    cluster.wait_until_volumes_are_writable()
-    cluster.wait_until_healthy()
+    cluster.cells[0].start_nodes()
     key = json.loads(cluster.run_command("key", "create", "checker", "--allow=*=all", "--json"))
     cluster.start_gateways()
     return Endpoint(f"http://{cluster.gateways[0].address}", key["access_key_id"], key["secret_access_key"])
 
 
-def start_workload(cluster: Cluster, options: argparse.Namespace) -> tuple[subprocess.Popen[bytes], list[str]]:
-    """Start historycheck, and return it with its 3 buckets, of which the last 2 have a feed."""
+def start_workload(cluster: Cluster, options: argparse.Namespace) -> tuple[subprocess.Popen[bytes], dict[str, str]]:
+    """Start historycheck, and return it with the prefixes of its 3 buckets, of which the last 2 have a feed."""
     gateway_urls = ",".join(f"http://{node.address}" for node in cluster.gateways)
-    command = [options.historycheck, f"-coordinator-addresses={cluster.coordinator_addresses}", f"-seed={options.seed}"]
+    command = [options.historycheck, f"-coordinator-addresses={cluster.cells[0].coordinator_addresses}"]
+    command += [f"-seed={options.seed}", f"-think-time={options.think_milliseconds}ms"]
     command += ["-secret-file=config/cluster.secret", f"-gateways={gateway_urls}", "-output=history.jsonl.gz"]
     command += [f"-duration={options.seconds + 3600}s", *WORKLOAD_FLAGS]
     log_file = Path("historycheck.log")
     with open(log_file, "w") as log:
         workload = subprocess.Popen(command, stdout=log, stderr=log)
 
-    def list_buckets() -> list[str]:
-        return re.findall(r"workload started in bucket (\S+) ", log_file.read_text())
+    def list_buckets() -> dict[str, str]:
+        return dict(re.findall(r"workload started in bucket (\S+) under (\S+)\n", log_file.read_text()))
 
     wait_until(lambda: len(list_buckets()) == 3, "historycheck has created 3 buckets")
     return workload, list_buckets()
@@ -66,33 +72,66 @@ def start_mirrors(cluster: Cluster, buckets: list[str]) -> tuple[Process, Endpoi
     return destination, endpoint
 
 
-def run_scenario(cluster: Cluster, options: argparse.Namespace) -> None:
-    source = start_cluster(cluster)
-    first_objects = restore.create_buckets(source)
-    workload, history_buckets = start_workload(cluster, options)
-    deadline, mirrored_buckets = time.monotonic() + options.seconds, history_buckets[1:]
-    destination_process, destination = start_mirrors(cluster, mirrored_buckets)
-    try:
-        time.sleep(options.seconds / 60)
-        cluster.upgrade_nodes(options.binary, destination_process)
-        for index in range(options.periods):
-            now = time.monotonic()
-            FaultPeriod(cluster, options.seed, index).inject_faults(now + (deadline - now) / (options.periods - index))
-    finally:
-        workload.send_signal(signal.SIGINT)
-        cluster.record_check(workload.wait(4 * RECOVERY_TIMEOUT_SECONDS) == 0, "historycheck; see historycheck.log")
+def run_periods(mover: SlotMover, watcher: StepWatcher, options: argparse.Namespace, deadline: float) -> None:
+    """Add the cells and move slots during options.periods periods of faults, of which the last ends at deadline."""
+    cluster, step_faults = mover.cluster, StepFaults(watcher, mover.command)
+    moves = BackgroundTask(cluster, mover.take_step, MOVE_INTERVAL_SECONDS)
+    for index in range(options.periods):
+        period, now = FaultPeriod(cluster, options.seed, index), time.monotonic()
+        end_time = now + (deadline - now) / (options.periods - index)
+        period.inject_faults(lambda: time.monotonic() > end_time, functools.partial(step_faults.poll_steps, period))
+        if index == options.periods - 1:
+            moves.is_stopping.set()
+        wait_until(mover.has_added_cells.is_set, "the cells have been added", RECOVERY_TIMEOUT_SECONDS)
+        period.repair_disks()
+    moves.stop_task()
 
+
+def check_mirrors(cluster: Cluster, destination: Endpoint, buckets: list[str], source_snapshot: Snapshot) -> None:
     for mirror in cluster.mirrors:
         cluster.record_check(mirror.is_running(), f"{mirror.name} still runs")
         mirror.stop_process(signal.SIGTERM)
-        cluster.record_check(cluster.try_command(*mirror.arguments, "--once").returncode == 0, f"{mirror.name} catches up")
-    buckets = history_buckets + restore.BUCKETS
+        result = cluster.try_command(*mirror.arguments, "--once")
+        cluster.record_check(result.returncode == 0, f"{mirror.name} catches up")
+    copies = select_current_objects(read_snapshot(destination, buckets), buckets)
+    check_equality(cluster, "mirrored objects", select_current_objects(source_snapshot, buckets), copies)
+
+
+def run_scenario(cluster: Cluster, options: argparse.Namespace) -> None:
+    source = start_cluster(cluster)
+    first_objects, first_dates = restore.create_buckets(source), list_dates(source, restore.BUCKETS)
+    workload, prefixes = start_workload(cluster, options)
+    deadline, mirrored_buckets = time.monotonic() + options.seconds, list(prefixes)[1:]
+    destination_process, destination = start_mirrors(cluster, mirrored_buckets)
+    try:
+        time.sleep(options.seconds / 60)
+        upgrade_cluster(cluster, options.binary, options.seed, destination_process)
+        conversions.add_workload_rules(cluster, prefixes)
+        conversions.put_s3_rules(source, restore.BUCKETS)
+        for _ in CELL_SIZES[1:]:
+            cluster.start_cell()
+        mover, watcher = SlotMover(cluster, options.seed), StepWatcher(cluster)
+        back_up_next_cell = conversions.create_backup_action(cluster, watcher)
+        # The backups outlast the workload, whose end state has no former replicas.
+        backups = BackgroundTask(cluster, back_up_next_cell, conversions.BACKUP_INTERVAL_SECONDS)
+        run_periods(mover, watcher, options, deadline)
+    finally:
+        workload.send_signal(signal.SIGINT)
+        cluster.record_check(workload.wait(4 * RECOVERY_TIMEOUT_SECONDS) == 0, "historycheck; see historycheck.log")
+    backups.stop_task()
+    watcher.stop_tasks()
+    watcher.check_races()
+    mover.check_moves()
+    cluster.record_check(cluster.try_command("fsck", "--deep").returncode == 0, "deep fsck of all cells")
+
+    buckets = [*prefixes, *restore.BUCKETS]
+    conversions.wait_until_converted(source, restore.BUCKETS)
     snapshot = read_snapshot(source, buckets)
-    copies = select_current_objects(read_snapshot(destination, mirrored_buckets), mirrored_buckets)
-    check_equality(cluster, "mirrored objects", select_current_objects(snapshot, mirrored_buckets), copies)
+    check_mirrors(cluster, destination, mirrored_buckets, snapshot)
     kept_objects = select_current_objects(snapshot, restore.BUCKETS)
     check_equality(cluster, "objects from before the upgrade", first_objects, kept_objects)
-    restore.check_restore(cluster, source, buckets, snapshot)
+    check_equality(cluster, "their version IDs and dates", first_dates, list_dates(source, restore.BUCKETS))
+    restore.check_restore(mover, cluster.cells[options.seed % len(cluster.cells)], source, buckets, snapshot)
 
 
 def check_logs(cluster: Cluster) -> None:
