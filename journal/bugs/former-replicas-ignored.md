@@ -23,6 +23,6 @@ A lookup is about 40 bytes longer until the drop. With over m silent volumes, a 
 
 The drop needs k+2 verified fragments, the margin of 3 replicas. A scan that keeps a row is repeated after a minute, or 20 times its duration, so the space does not wait for another backup.
 Apply cannot check this evidence any better than the leader, because a disk can fail after any check. The model therefore requires that over m losses follow the check before a drop frees a last copy;
-`DROP_TRUSTS_DAMAGE_REPORTS` violates that.
+`DROP_TRUSTS_DAMAGE_REPORTS` violates that. Its first search showed that a copy which is staged before the check, and lost, is one of those losses.
 
 The tests in `test/stripes/former_replicas_test.go` fail without the fix.

@@ -323,7 +323,9 @@ inline check_fragments() {
 #else
   count_intact(names);
 #endif
-  WHEN(count >= DATA_COUNT + 2, is_drop_proposed = true; losses_at_check = loss_count)
+  WHEN(count >= DATA_COUNT + 2, is_drop_proposed = true; losses_at_check = loss_count;
+    /* The loss of a staged copy reaches the stripe only with its commit, so it counts as a later one. */
+    for (i : FIRST_COPY .. RECORDS - 1) { WHEN(bytes[i] == DESTROYED && IS_IN_DOUBT(i), losses_at_check--) })
 }
 
 /* The drop may apply after any delay. Only over m further losses may leave the stripe unreadable by then. */
