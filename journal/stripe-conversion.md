@@ -32,6 +32,7 @@ Because an update of the library could change the parity, a process checks golde
 - **A range fetches the block checksums with one more read.** The design kept them for the whole download. That state was left out.
 - **Conversion pauses only while repair is copying.** Pausing for any backlog would let one chunk without a destination stop it for good.
 - **A chunk gets 3 attempts,** and its rule is then scanned again within an hour. A failed conversion loses nothing.
+- **Expiry and the drop of a slot count a stripe as one row for every 3 names,** because each name is a row of a deletion queue. That is up to 5.
 - **Transitions have their own scans.** A first conversion takes an estimated 8 to 17 days at full size, and must not delay an expiry.
 
 ## Evidence and gaps
@@ -45,7 +46,6 @@ The fault simulation passed 59 seeds with five shapes. Tests on real processes t
 
 These remain:
 
-- Expiry is paced by versions, and not by the names that each releases. A striped version releases up to 5 times as many.
 - With stripes, the count of under-replicated chunks is an upper bound.
 - No conversion has run on several machines.
 

@@ -18,6 +18,9 @@ const maxPageExpiryCount = 1024
 type LifecyclePage struct {
 	// Expiries must be logged in this order, in which a delete marker follows the versions that it hides.
 	Expiries []*protocol.ExpireByRule
+	// ExtraCosts has the expiries that release more names than 3 replicas, and the schema.ChunkRow.ComputeReleaseCost
+	// of each minus 1.
+	ExtraCosts map[*protocol.ExpireByRule]int
 	// Transitions takes the place of Expiries in a scan that converts.
 	Transitions []DueTransition
 	// RowCount is the number of rows that were read.
@@ -170,8 +173,20 @@ func (b *lifecyclePageBuilder) visitVersion(rowKey, value []byte) (hasRoom bool)
 		b.markerExpiry = expiry
 	} else {
 		b.page.Expiries = append(b.page.Expiries, expiry)
+		b.recordExtraCost(expiry, &version)
 	}
 	return len(b.page.Expiries) < maxPageExpiryCount
+}
+
+// recordExtraCost skips an expiry that only hides version behind a delete marker.
+func (b *lifecyclePageBuilder) recordExtraCost(expiry *protocol.ExpireByRule, version *schema.ObjectRow) {
+	if !version.Chunk.IsStripe() || version.IsCurrentObject() && !version.IsNullVersion() {
+		return
+	}
+	if b.page.ExtraCosts == nil {
+		b.page.ExtraCosts = map[*protocol.ExpireByRule]int{}
+	}
+	b.page.ExtraCosts[expiry] = version.Chunk.ComputeReleaseCost() - 1
 }
 
 func (b *lifecyclePageBuilder) hasAllNewerIDs() bool {

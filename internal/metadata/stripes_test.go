@@ -442,3 +442,30 @@ func TestConversionKeepsTheDigestOfAMoveAndLosesToItsSeal(t *testing.T) {
 	require.NotZero(t, expectedDigest)
 	require.Equal(t, expectedDigest, f.GetMove().Offer.Digest)
 }
+
+func TestExpiryOfAStripeCostsByItsNames(t *testing.T) {
+	f := newStripeFixture(t)
+	f.convertObject()
+	f.putObject("replicated")
+	f.mustSucceed(f.mutate(&protocol.Mutation{Operation: &protocol.Mutation_SetLifecycle{
+		SetLifecycle: &protocol.SetLifecycle{Bucket: testBucket, Lifecycle: &protocol.Lifecycle{
+			Rules: []*protocol.LifecycleRule{{Id: "all", CurrentAgeSeconds: 1}},
+		}},
+	}}))
+	listExtraCosts := func() (costs []int) {
+		scans, err := f.ListLifecycleScans(testBucket)
+		require.NoError(t, err)
+		for _, scan := range scans {
+			page, err := f.ReadLifecyclePage(scan, f.logTime+time.Hour.Milliseconds())
+			require.NoError(t, err)
+			for _, expiry := range page.Expiries {
+				costs = append(costs, page.ExtraCosts[expiry])
+			}
+		}
+		return costs
+	}
+	require.Equal(t, []int{2, 0}, listExtraCosts(), "5 fragments and 3 former replicas")
+	f.recordBackup(f.getLastIndex())
+	f.dropFormerReplicas(f.put.Write.Owner)
+	require.Equal(t, []int{1, 0}, listExtraCosts(), "5 fragments")
+}

@@ -73,6 +73,17 @@ func (c *Chunk) EstimateShardBytes() uint32 {
 	return c.GetLayout().EstimateShardBytes(c.Size)
 }
 
+// ComputeReleaseCost returns the work of freeing a chunk with nameCount replicas, fragments and former replicas, as a
+// multiple of that of a replicated chunk.
+func ComputeReleaseCost(nameCount int) int {
+	return max((nameCount+PutShardCount-1)/PutShardCount, 1)
+}
+
+// ComputeReleaseCost is the function of that name for c, which may be nil.
+func (c *Chunk) ComputeReleaseCost() int {
+	return ComputeReleaseCost(len(c.GetReplicas()) + len(c.GetStripe().GetFormerReplicas()))
+}
+
 // NewFragmentOwner returns the owner in the footer of the fragment at index of c, which has a stripe.
 func (c *Chunk) NewFragmentOwner(owner *Owner, index int) *Owner {
 	keyID, _ := chunkcipher.Header(c.Encryption).ParseKeyID() // It is zero for plaintext.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -25,13 +26,12 @@ const (
 const maxAnnouncementDuration = 250 * time.Millisecond
 
 // logExpiries returns nil once every command has applied, whether or not it was refused.
-func (m *manager) logExpiries(
-	ctx context.Context, rules []*protocol.LifecycleRule, expiries []*protocol.ExpireByRule,
-) error {
-	for len(expiries) > 0 {
+func (m *manager) logExpiries(ctx context.Context, rules []*protocol.LifecycleRule, page metadata.LifecyclePage) error {
+	for expiries := page.Expiries; len(expiries) > 0; {
 		count, cost := 0, uint32(0)
 		for ; count < min(len(expiries), m.maxBatchCount) && cost < maxBatchCost; count++ {
-			if cost++; expiries[count].Action != protocol.LifecycleAction_EXPIRE_CURRENT { // No cache has its rows.
+			cost += 1 + uint32(page.ExtraCosts[expiries[count]])
+			if expiries[count].Action != protocol.LifecycleAction_EXPIRE_CURRENT { // No cache has its rows.
 				cost += 1 + rules[expiries[count].RuleIndex].KeptNoncurrentCount/countedVersionsPerCost
 			}
 		}

@@ -136,7 +136,7 @@ func (m *manager) advanceScan(ctx context.Context, s *scan, confirmedUnixMillis 
 	if m.convertPage != nil {
 		err = m.convertPage(ctx, s.LifecycleScan, page, confirmedUnixMillis)
 	} else {
-		err = m.logExpiries(ctx, s.Lifecycle.Rules, page.Expiries)
+		err = m.logExpiries(ctx, s.Lifecycle.Rules, page)
 	}
 	if err != nil {
 		return err

@@ -57,6 +57,18 @@ func (m *Manager) dropSlots(ctx context.Context) error {
 	return nil
 }
 
+// computeRemovalCost counts the row of a stripe as several, by the names that it releases.
+func computeRemovalCost(rows *protocol.ItemRows) int {
+	cost := len(rows.Parts)
+	for _, version := range rows.Versions {
+		cost += version.Chunk.GetChunk().ComputeReleaseCost()
+	}
+	for _, chunk := range rows.Chunks {
+		cost += chunk.GetChunk().ComputeReleaseCost()
+	}
+	return cost
+}
+
 func (m *Manager) dropItems(ctx context.Context, items []*protocol.MoveItem) error {
 	if err := m.config.CheckIsCurrent(); err != nil {
 		return err
@@ -80,7 +92,7 @@ func (m *Manager) dropItems(ctx context.Context, items []*protocol.MoveItem) err
 				return err
 			}
 		}
-		rowCount += len(rows.Versions) + len(rows.Parts) + len(rows.Chunks)
+		rowCount += computeRemovalCost(rows)
 		removals.Go(func() error {
 			for _, removal := range rows.ListRemovals(0, items[index]) {
 				if _, err := m.config.Proposer.Apply(ctx, wrapImport(removal)); err != nil {

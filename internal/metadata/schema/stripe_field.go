@@ -87,10 +87,9 @@ func (c *ChunkRow) ListFormerReplicas() []ReplicaName {
 	return c.Replicas.replicas[:]
 }
 
-// ComputeReleaseCost returns the work of freeing the chunk, as a multiple of that of a replicated one.
+// ComputeReleaseCost is protocol.Chunk.ComputeReleaseCost.
 func (c *ChunkRow) ComputeReleaseCost() int {
-	nameCount := len(c.Replicas.List()) + len(c.ListFormerReplicas())
-	return (nameCount + protocol.PutShardCount - 1) / protocol.PutShardCount
+	return protocol.ComputeReleaseCost(len(c.Replicas.List()) + len(c.ListFormerReplicas()))
 }
 
 // ClearFormerReplicas requires a stripe.
