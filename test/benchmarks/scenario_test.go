@@ -39,7 +39,7 @@ type outageFault struct {
 
 // scenarioOptions lists the differences from a default cluster under the photo workload that the flags describe.
 type scenarioOptions struct {
-	coordinatorCount, volumeCount, cellCount int
+	coordinatorCount, volumeCount, cellCount, failureDomainCount int
 	// variables are added to the environment of the nodes.
 	variables []string
 	// idleGatewayCount gateways, the last ones, receive no load.
@@ -66,7 +66,8 @@ func startScenario(b *testing.B, options scenarioOptions) *scenario {
 	clusterOptions := testcluster.Options{
 		CoordinatorCount: options.coordinatorCount, GatewayCount: *gatewayCount + options.idleGatewayCount,
 		VolumeCount: options.volumeCount, CellCount: options.cellCount, Executable: *executable,
-		Environment: append(listNodeVariables(options.disablesCache), options.variables...),
+		FailureDomainCount: options.failureDomainCount,
+		Environment:        append(listNodeVariables(options.disablesCache), options.variables...),
 	}
 	cluster := testcluster.Start(b, clusterOptions)
 	s := &scenario{

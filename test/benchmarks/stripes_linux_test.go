@@ -2,7 +2,6 @@ package benchmarks_test
 
 import (
 	"flag"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -18,18 +17,21 @@ import (
 const (
 	stripedPhotoBytes    = 400_000
 	stripedPhaseDuration = 3 * time.Second
+	// stableAllocationDuration exceeds the 10 s between two of a volume's passes that punch holes.
+	stableAllocationDuration = 13 * time.Second
 )
 
 var (
 	stripedPhotoCount = flag.Int("striped-photos", 2000, "number of 400 KB objects that BenchmarkStripes converts")
+	stripeDomainCount = flag.Int("stripe-domains", 12, "failure domains of the 12 volumes of BenchmarkStripes")
 	stripeRepairRate  = flag.String("stripe-repair-rate", "32MiB/s", "repair-rate of BenchmarkStripes")
 )
 
-// BenchmarkStripes reads the same photos as replicas, as 8+3 stripes on 12 volumes, and with 3 of those killed. It also
+// BenchmarkStripes reads the same photos as replicas, as stripes on 12 volumes, and with 3 of those killed. It also
 // times the conversion beside those gets, and the repair of a replaced disk.
 func BenchmarkStripes(b *testing.B) {
 	s := startScenario(b, scenarioOptions{
-		volumeCount: 12, disablesCache: true, meanBytes: stripedPhotoBytes,
+		volumeCount: 12, failureDomainCount: *stripeDomainCount, disablesCache: true, meanBytes: stripedPhotoBytes,
 		variables: []string{"ZALSTORE_DELETION_GRACE=1s"},
 		adjustWorkload: func(workload *bench.Workload) {
 			workload.SizeSigma, workload.PutPercent, workload.KeyCount = 0, 0, *stripedPhotoCount
@@ -50,10 +52,11 @@ func BenchmarkStripes(b *testing.B) {
 	})
 	b.ReportMetric(float64(*stripedPhotoCount)/time.Since(startTime).Seconds(), "conversions/s")
 	s.reportP99Latencies("conversion", load.stop())
-	s.waitForReport("the volumes have removed the replicas", func(r *health.Report) bool {
-		return float64(r.Usage.LiveBytes) < 2*logicalBytes
-	})
-	b.ReportMetric(s.waitForStableAllocation()/logicalBytes, "stripes-allocated-factor")
+	startTime = time.Now()
+	s.waitForReport("no former replica is left", func(r *health.Report) bool { return r.Stripes.FormerReplicaBytes == 0 })
+	allocatedBytes, shrinkTime := s.waitForStableAllocation()
+	b.ReportMetric(allocatedBytes/logicalBytes, "stripes-allocated-factor")
+	b.ReportMetric(shrinkTime.Sub(startTime).Seconds(), "space-return-s")
 	s.measureGets("stripes")
 
 	destroyNodes(s.Volumes[:1])
@@ -89,12 +92,16 @@ func (s *scenario) measureGets(phase string) {
 	s.b.ReportMetric(1e6*seconds/(report.Rate*stripedPhaseDuration.Seconds()), phase+"-cpu-µs/get")
 }
 
-// waitForStableAllocation returns the disk space of the volumes once it has stopped shrinking.
-func (s *scenario) waitForStableAllocation() (allocatedBytes float64) {
-	for previousBytes := math.Inf(1); ; previousBytes = allocatedBytes {
-		time.Sleep(stripedPhaseDuration + time.Second)
-		if allocatedBytes = s.sumAllocatedBytes(); allocatedBytes >= previousBytes {
-			return allocatedBytes
+// waitForStableAllocation returns the disk space of the volumes once it has not shrunk for stableAllocationDuration,
+// and the time at which it last did.
+func (s *scenario) waitForStableAllocation() (allocatedBytes float64, shrinkTime time.Time) {
+	allocatedBytes, shrinkTime = s.sumAllocatedBytes(), time.Now()
+	for time.Since(shrinkTime) < stableAllocationDuration {
+		time.Sleep(250 * time.Millisecond)
+		previousBytes := allocatedBytes
+		if allocatedBytes = s.sumAllocatedBytes(); allocatedBytes < previousBytes {
+			shrinkTime = time.Now()
 		}
 	}
+	return allocatedBytes, shrinkTime
 }
