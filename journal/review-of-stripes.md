@@ -11,7 +11,7 @@ Most scenarios ran once or twice, so a rare race would have been missed. No get 
 | Recovery called an upload incomplete | 8+3 stripes, a backup, a drain of 5 volumes, and a restore of that **latest** backup. 5 of 6 multipart objects were neither readable nor recovered, although all fragments existed. In a cell with 4+2 and 3 drains, it was 4 of 6. | Fixed. All 48 versions were then recovered, and none was lost in the cell. |
 | A backup freed the last copy | 3+2, and 3 of 6 disks replaced before the backup. Afterwards, a restore from before the conversion served 0 of the 12 photos whose stripes were lost. Without that backup, it served 15 of 18. | Fixed: 13 of 14 with the backup, and 12 of 12 with one right after the volumes were killed. Damage that nothing had noticed did not stop the drop until the next fix. |
 | Former replicas do not replace a lost stripe | In the same state, gets fail, and `fsck --deep` exits with 7. | [Fixed](bugs/former-replicas-ignored.md). |
-| One faulty disk can keep chunks from being converted | A failed verification counts against the verifier, so each retry selects the faulty volume again. 18 of 60 chunks stayed replicated beside a disk that corrupted writes. | Open. |
+| One faulty disk can keep chunks from being converted | A failed verification counts against the verifier, so each retry selects the faulty volume again. 18 of 60 chunks stayed replicated beside a disk that corrupted writes. | [Fixed](bugs/faulty-disk-blocks-conversion.md). |
 
 The first two came from reading. The first lay where the proof by a completion record, which assumed that any one copy gives a chunk, met fragments.
 

@@ -54,6 +54,8 @@ type Config struct {
 	// Versions, GetWallTime and GetMonotonicTime are for tests.
 	Versions                      consensus.VersionLimits
 	GetWallTime, GetMonotonicTime func() time.Time
+	// MaxBackupAge is that of transition.Config. It is for tests.
+	MaxBackupAge time.Duration
 	// ServesBeforeRaise lets a test store the data of an earlier release: at a low cluster version, and as plaintext.
 	ServesBeforeRaise bool
 	// InspectStore, if not nil, is called after each change of the metadata and before the next. It is for tests.

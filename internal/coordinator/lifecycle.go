@@ -36,6 +36,7 @@ func (l *leadership) newTransitionManager(logger *slog.Logger) *transition.Manag
 	return transition.NewManager(transition.Config{
 		Store: l.store, GetVolumes: l.liveness.GetSnapshot, Proposer: l.proposer, Transactions: l.transactions,
 		Repair: l.repair, IsHistoryChecked: l.acceptsDeletes, CheckCoordinatorSpace: l.checkCoordinatorSpace, Logger: logger,
+		MaxBackupAge: l.config.MaxBackupAge,
 	})
 }
 

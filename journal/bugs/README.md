@@ -131,7 +131,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 ## Repair
 
 [dns-failure-stops-repair-and-elections](dns-failure-stops-repair-and-elections.md), [former-replicas-ignored](former-replicas-ignored.md),
-[last-replica-waits-behind-backlog](last-replica-waits-behind-backlog.md),
+[faulty-disk-blocks-conversion](faulty-disk-blocks-conversion.md), [last-replica-waits-behind-backlog](last-replica-waits-behind-backlog.md),
 [mass-outage-never-ends](mass-outage-never-ends.md), [outage-marks-intact-replicas](outage-marks-intact-replicas.md),
 [repair-livelock-on-slow-link](repair-livelock-on-slow-link.md), [repair-raises-stuck-writes-alert](repair-raises-stuck-writes-alert.md),
 [repair-retries-four-destinations](repair-retries-four-destinations.md), [repair-retries-one-destination](repair-retries-one-destination.md),

@@ -2,12 +2,15 @@ package stripes
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
@@ -78,5 +81,29 @@ func TestNoncurrentTransitionSparesCurrentAndNewestVersions(t *testing.T) {
 			areStriped = append(areStriped, version.IsStriped)
 		}
 		require.Equal(t, []bool{false, false, true, true}, areStriped)
+	})
+}
+
+func TestConversionPausesUntilAnOverdueBackupIsTaken(t *testing.T) {
+	const maxBackupAge = 30 * time.Second
+	runWithVolumes(t, 6, 6, func(t *testing.T, f *fixture) {
+		// The first round has no backup at all, and the second an old one.
+		for round := range 2 {
+			time.Sleep(maxBackupAge)
+			f.putObject(fmt.Sprint("photo-", round), photoBytes)
+			f.SetRules(client.LifecycleRule{ID: fmt.Sprint("rule-", round), Transition: &client.Transition{}})
+			time.Sleep(20 * time.Second)
+			status := f.getStatus().Stripes
+			require.EqualValues(t, round, status.Counts.CountChunks())
+			require.EqualValues(t, photoBytes, status.BacklogBytes)
+			require.Contains(t, status.PauseReason, "no backup was recorded")
+			require.True(t, status.AwaitsBackup)
+
+			f.CreateBackup()
+			require.Empty(t, f.waitForStripes(round+1).PauseReason)
+		}
+		f.requireIntact()
+	}, func(config *clustertest.Config) {
+		config.ConfigureCoordinator = func(config *coordinator.Config) { config.MaxBackupAge = maxBackupAge }
 	})
 }

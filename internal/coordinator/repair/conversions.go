@@ -47,6 +47,11 @@ func (m *Manager) IsSuspected(volume *liveness.Volume) bool {
 	return m.isSuspected(volume, scopeAllCopies)
 }
 
+// SuspectVolume makes copies and conversions avoid the volume id for suspicionDuration.
+func (m *Manager) SuspectVolume(id protocol.VolumeID) {
+	m.suspectDestinations(m.config.Liveness.GetSnapshot(), scopeAllCopies, id)
+}
+
 // ListSources returns the readable replicas of chunk in random order.
 func ListSources(volumes *liveness.Snapshot, chunk *protocol.Chunk) []*protocol.CopySource {
 	return listSources(volumes, chunk.Replicas, nil)

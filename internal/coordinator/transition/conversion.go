@@ -17,13 +17,13 @@ const (
 	maxAttemptCount = 3
 	// retryDelay lets the leader notice a volume that has just failed.
 	retryDelay = protocol.HeartbeatTimeout
-	// maxBackupAge allows for a daily backup that is late. Until the next one, a conversion only adds to the used space.
-	maxBackupAge = 26 * time.Hour
+	// defaultMaxBackupAge allows for a daily backup that is late. Until the next one, a conversion only takes space.
+	defaultMaxBackupAge = 26 * time.Hour
 )
 
 var (
 	errBackupIsOld = fmt.Errorf("no backup was recorded in the last %d hours, and only a backup frees the replicas",
-		maxBackupAge/time.Hour)
+		defaultMaxBackupAge/time.Hour)
 	errRepairIsRunning = errors.New("repair or a drain is copying")
 	errNotWritable     = errors.New("the key is moving to another cell")
 )
@@ -41,7 +41,9 @@ func (m *Manager) convertChunk(ctx context.Context, c *cycle, chunk *metadata.Re
 			return nil
 		}
 		if failure, ok := errors.AsType[*txn.VolumeError](conversionErr); ok {
-			failedIDs = append(failedIDs, failure.VolumeID)
+			if failedIDs = append(failedIDs, failure.VolumeID); failure.IsFragmentFaulty {
+				m.config.Repair.SuspectVolume(failure.VolumeID)
+			}
 		}
 		// A conversion that has lost to a delete or to an overwrite has not failed.
 		if chunk, err = m.config.Store.RefreshReplicatedChunk(chunk); chunk == nil {
@@ -93,7 +95,7 @@ func (m *Manager) waitForPlan(
 }
 
 func (m *Manager) findPauseReason() error {
-	if age, _ := m.config.Store.GetBackupAge(m.config.Proposer.GetLogTime()); age > maxBackupAge {
+	if age, _ := m.config.Store.GetBackupAge(m.config.Proposer.GetLogTime()); age > m.config.MaxBackupAge {
 		return errBackupIsOld
 	}
 	if m.config.Repair.IsRepairing() {

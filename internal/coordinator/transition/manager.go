@@ -47,7 +47,9 @@ type Config struct {
 	IsHistoryChecked func() bool
 	// CheckCoordinatorSpace returns an error unless the metadata may grow.
 	CheckCoordinatorSpace func() error
-	Logger                *slog.Logger
+	// MaxBackupAge, above which conversion pauses, defaults to defaultMaxBackupAge.
+	MaxBackupAge time.Duration
+	Logger       *slog.Logger
 }
 
 // Manager runs the conversions of one leader term.
@@ -65,6 +67,7 @@ type Manager struct {
 
 // NewManager returns a manager that does nothing until ConvertPage or DropFormerReplicas is called.
 func NewManager(config Config) *Manager {
+	config.MaxBackupAge = cmp.Or(config.MaxBackupAge, defaultMaxBackupAge)
 	return &Manager{config: config, window: semaphore.NewWeighted(windowBytes), cycles: cycleTable{store: config.Store}}
 }
 

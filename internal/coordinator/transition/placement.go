@@ -50,7 +50,7 @@ func acceptsFragment(volume *liveness.Volume, shardBytes uint32) bool {
 		volume.Space.CanStore(int64(shardBytes), protocol.CopyFullnessLimit)
 }
 
-// planConversion selects the volumes for chunk. It uses slow ones and those of failedIDs only if it must.
+// planConversion selects the volumes for chunk. It uses slow ones only if it must, and those of failedIDs last.
 func (m *Manager) planConversion(
 	chunk *metadata.ReplicatedChunk, failedIDs []protocol.VolumeID,
 ) (txn.Conversion, error) {
@@ -63,12 +63,18 @@ func (m *Manager) planConversion(
 		Owner: chunk.Owner, Chunk: chunk.Chunk, WriteID: chunk.WriteID, Layout: layout,
 		Sources: repair.ListSources(volumes, chunk.Chunk),
 	}
-	isPreferred := func(volume *liveness.Volume) bool {
-		return volume.IsPreferred && !slices.Contains(failedIDs, volume.VolumeId) && !m.config.Repair.IsSuspected(volume)
+	hasNotFailed := func(volume *liveness.Volume) bool { return !slices.Contains(failedIDs, volume.VolumeId) }
+	isTrusted := func(volume *liveness.Volume) bool {
+		return hasNotFailed(volume) && !m.config.Repair.IsSuspected(volume)
 	}
-	ids := selectDestinations(volumes, job, isPreferred)
-	if ids == nil {
-		ids = selectDestinations(volumes, job, func(*liveness.Volume) bool { return true })
+	isPreferred := func(volume *liveness.Volume) bool { return volume.IsPreferred && isTrusted(volume) }
+	var ids []protocol.VolumeID
+	for _, isEligible := range []func(*liveness.Volume) bool{
+		isPreferred, isTrusted, hasNotFailed, func(*liveness.Volume) bool { return true },
+	} {
+		if ids = selectDestinations(volumes, job, isEligible); ids != nil {
+			break
+		}
 	}
 	if job.Verifier = selectVerifier(volumes, ids, isPreferred); ids == nil || job.Verifier == nil {
 		return job, fmt.Errorf("a %s stripe needs %d volumes, at most %d per failure domain, that are writable, "+

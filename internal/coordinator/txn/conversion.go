@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
@@ -31,6 +32,8 @@ type Conversion struct {
 type VolumeError struct {
 	VolumeID protocol.VolumeID
 	Cause    error
+	// IsFragmentFaulty means that the volume has voted for a fragment that it cannot read back intact.
+	IsFragmentFaulty bool
 }
 
 func (e *VolumeError) Error() string { return fmt.Sprintf("volume %d: %v", e.VolumeID, e.Cause) }
@@ -75,7 +78,7 @@ func (m *Manager) stageStripe(
 	prepare *protocol.Prepare,
 	job Conversion,
 ) (*protocol.Commit, error) {
-	ctx, cancel := context.WithTimeout(ctx, protocol.CopyTimeout)
+	stepCtx, cancel := context.WithTimeout(ctx, protocol.CopyTimeout)
 	defer cancel()
 	striped := &protocol.Chunk{
 		Size: job.Chunk.Size, Checksum: job.Chunk.Checksum, Encryption: job.Chunk.Encryption,
@@ -90,13 +93,17 @@ func (m *Manager) stageStripe(
 		striped.Replicas = append(striped.Replicas, name)
 		check.Sources = append(check.Sources, &protocol.CopySource{Address: destination.Address, Replica: name})
 	}
-	votes, err := m.stageFragments(ctx, prepare, job, striped)
+	votes, err := m.stageFragments(stepCtx, prepare, job, striped)
 	if err != nil {
 		return nil, err
 	}
-	verification, err := protocol.MethodVerifyStripe.Call(ctx, m.config.Client.GetPeer(job.Verifier.Address), check)
+	verification, err := protocol.MethodVerifyStripe.Call(stepCtx, m.config.Client.GetPeer(job.Verifier.Address), check)
 	if err != nil {
-		return nil, fmt.Errorf("verify stripe: %w", &VolumeError{job.Verifier.VolumeId, err})
+		failure := &VolumeError{VolumeID: job.Verifier.VolumeId, Cause: err}
+		if id := m.findFaultyDestination(ctx, prepare.TransactionId, job.Destinations); id != 0 {
+			failure.VolumeID, failure.IsFragmentFaulty = id, true
+		}
+		return nil, fmt.Errorf("verify stripe: %w", failure)
 	}
 	return &protocol.Commit{TransactionId: prepare.TransactionId, Votes: votes, Verification: verification}, nil
 }
@@ -122,5 +129,32 @@ func (m *Manager) stageFragments(
 	for _, call := range calls {
 		call.Cancel()
 	}
-	return nil, fmt.Errorf("stage fragment %d: %w", index, &VolumeError{job.Destinations[index].VolumeId, errs[index]})
+	return nil, fmt.Errorf("stage fragment %d: %w", index,
+		&VolumeError{VolumeID: job.Destinations[index].VolumeId, Cause: errs[index]})
+}
+
+// findFaultyDestination has each of destinations read its fragment of the transaction id from disk, and returns the
+// first that does not confirm it in time, or 0. The verifier's error cannot tell a hung disk from its own slow link.
+func (m *Manager) findFaultyDestination(
+	ctx context.Context, id protocol.TransactionID, destinations []*protocol.VolumeRoute,
+) protocol.VolumeID {
+	ctx, cancel := context.WithTimeout(ctx, protocol.CopyStepTimeout)
+	defer cancel()
+	isIntact := make([]bool, len(destinations))
+	var checks sync.WaitGroup
+	for index, destination := range destinations {
+		checks.Go(func() {
+			response, err := protocol.MethodCheckReplicas.Call(ctx, m.config.Client.GetPeer(destination.Address),
+				&protocol.CheckReplicasRequest{
+					ClusterId: m.config.ClusterID, VolumeId: destination.VolumeId,
+					TransactionIds: []protocol.TransactionID{id}, VerifyPayload: true,
+				})
+			isIntact[index] = err == nil && len(response.DamagedTransactionIds) == 0
+		})
+	}
+	checks.Wait()
+	if index := slices.Index(isIntact, false); index >= 0 {
+		return destinations[index].VolumeId
+	}
+	return 0
 }
