@@ -46,6 +46,6 @@ in that situation too. `TestGetWithoutTheLeaderDeniesNoOverdueEntry` had kept mo
 An independent test on real processes confirmed the fix with 6 witnesses, and reproduced the first two of these cases. The fault bounds therefore still exclude reverts of memory.
 
 - A follower that returns to an earlier term can confirm that term's paused leader. Only a read of the witnesses in every round would notice.
-- With exactly 4 witnesses, two write quorums need not intersect, so a candidate can miss the position. A read quorum of 3 would find it, but
-  would stop elections after the loss of a coordinator and 2 volumes, which is within the fault bounds.
+- With exactly 4 witnesses, two write quorums need not intersect, so a candidate can miss the position. That now
+  [needs two partitions](disjoint-witness-quorums.md).
 - A coordinator of 33daf671 makes neither check, and relays no position.

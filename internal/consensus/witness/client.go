@@ -95,7 +95,8 @@ func (c *Client) IsMajorityLost() bool {
 	return c.isMajorityLost.Load()
 }
 
-// Write sends term and position to all witnesses and waits for a write quorum.
+// Write sends term and position to all witnesses and waits for a write quorum. If that is no read quorum, it waits up
+// to readQuorumTimeout longer for one.
 func (c *Client) Write(
 	ctx context.Context, active []*consensuspb.Configuration, term uint64, position *consensuspb.LogPosition,
 ) Outcome {
@@ -137,7 +138,8 @@ func (c *Client) getAddress(witness *consensuspb.Witness) string {
 	return cmp.Or(c.GetVolumeAddress(witness.VolumeId), witness.Address)
 }
 
-// update returns as soon as it has the quorum of getQuorum. If that is nil, it waits for all and needs a read quorum.
+// update returns as soon as it has the quorum of getQuorum and a read quorum, or readQuorumTimeout after the former.
+// If getQuorum is nil, it waits for all and needs a read quorum.
 func (c *Client) update(
 	ctx context.Context, active []*consensuspb.Configuration, term uint64, position *consensuspb.LogPosition,
 	timeout time.Duration, getQuorum Quorum,
@@ -150,11 +152,26 @@ func (c *Client) update(
 		request := &consensuspb.WitnessRegister{RegisterId: witness.RegisterId, Term: term, Position: position}
 		return consensuspb.MethodUpdateWitness.Start(c.rpc.GetPeer(c.getAddress(witness)), request, nil, onReply)
 	}
-	isEnough := func(received replies) bool { return summarizeReplies(active, received, getQuorum).HasMajority }
+	gatherContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var timer *time.Timer
+	isEnough := func(received replies) bool {
+		if !summarizeReplies(active, received, getQuorum).HasMajority {
+			return false
+		}
+		hasReadQuorum := summarizeReplies(active, received, GetReadQuorum).HasMajority
+		if !hasReadQuorum && timer == nil {
+			timer = time.AfterFunc(readQuorumTimeout, cancel)
+		}
+		return hasReadQuorum
+	}
 	if getQuorum == nil {
 		isEnough, getQuorum = nil, GetReadQuorum
 	}
-	received, _ := quorum.Gather(ctx, timeout, witnesses, start, isEnough)
+	received, _ := quorum.Gather(gatherContext, timeout, witnesses, start, isEnough)
+	if timer != nil {
+		timer.Stop()
+	}
 	maps.DeleteFunc(received, c.isUnrelatedVolume)
 	outcome := summarizeReplies(active, received, getQuorum)
 	c.checkFence(active[0].Witnesses, received, &outcome)

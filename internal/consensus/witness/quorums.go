@@ -2,6 +2,7 @@ package witness
 
 import (
 	"slices"
+	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
@@ -11,6 +12,10 @@ import (
 // The quorums are majorities, except in the sets of 3 and 4, whose majority does not survive toleratedLossCount. Every
 // write quorum intersects every read quorum, and every fence quorum every unfenced quorum.
 const toleratedLossCount = protocol.ToleratedVolumeLossCount
+
+// readQuorumTimeout is how long a write that 2 of 4 witnesses have recorded waits for a third. Two write quorums of 4
+// need not intersect, so the first 2 replies to a candidate can lack the position of a final entry.
+const readQuorumTimeout = 100 * time.Millisecond
 
 // Quorum returns how many of setSize witnesses must reply.
 type Quorum func(setSize int) int

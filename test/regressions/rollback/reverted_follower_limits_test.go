@@ -57,33 +57,76 @@ func TestRevertedFollowerConfirmsNoFormerLeader(t *testing.T) {
 	})
 }
 
+const lostWriteFailure = "leads without an acknowledged write"
+
+// commitAndRevertFollower commits an entry that only the leader holds, as after the revert of the follower that has
+// acknowledged it, and isolates the leader. It returns the followers.
+func commitAndRevertFollower(
+	t *testing.T, f *harness.Fixture, impairLeader func(leaderName string),
+) []*clustertest.Node {
+	time.Sleep(10 * time.Second)
+	leader, followers := f.SplitCoordinators()
+	for _, follower := range followers {
+		f.Cluster.Fabric.Block(leader.Name, follower.Name)
+	}
+	impairLeader(leader.Name)
+	done := make(chan error)
+	go func() { done <- f.Store.CreateBucket(t.Context(), "later") }()
+	time.Sleep(20 * time.Millisecond)
+	report := f.GetRaftReport(leader)
+	f.SendRaftMessage(report.Cluster.ClusterId, followers[0].Address, leader.Address,
+		&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), Term: &report.Term, Index: &report.Last.Index})
+	require.NoError(t, <-done)
+	f.Cluster.Fabric.Isolate(leader.Name)
+	return followers
+}
+
+func blockLastTwoWitnesses(f *harness.Fixture, leaderName string) {
+	for _, volume := range f.Cluster.Volumes[2:] {
+		f.Cluster.Fabric.Block(leaderName, volume.Name)
+	}
+}
+
+func requireNoLeader(t *testing.T, f *harness.Fixture, followers []*clustertest.Node) {
+	for range 100 {
+		time.Sleep(100 * time.Millisecond)
+		for _, follower := range followers {
+			require.False(t, f.GetRaftReport(follower).IsLeader, "%s %s", follower.Name, lostWriteFailure)
+		}
+	}
+}
+
 // The write quorum of 4 witnesses is 2, so the candidate's quorum can lack the position of the leader's last entry.
 func TestFollowersElectNoLeaderThatLacksAFinalEntryBesideFourWitnesses(t *testing.T) {
-	const failure = "leads without an acknowledged write"
 	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "A reverted follower can lose writes in a cluster with 4 witnesses", Failure: failure,
+		Title: "A reverted follower can lose writes if two partitions split 4 witnesses", Failure: lostWriteFailure,
 	})
 	harness.RunWithCluster(t, clustertest.Config{VolumeCount: 4}, func(t *testing.T, f *harness.Fixture) {
-		time.Sleep(10 * time.Second)
-		leader, followers := f.SplitCoordinators()
-		for _, node := range slices.Concat(followers, f.Cluster.Volumes[2:]) {
-			f.Cluster.Fabric.Block(leader.Name, node.Name)
-		}
-		done := make(chan error)
-		go func() { done <- f.Store.CreateBucket(t.Context(), "later") }()
-		time.Sleep(20 * time.Millisecond)
-		report := f.GetRaftReport(leader)
-		f.SendRaftMessage(report.Cluster.ClusterId, followers[0].Address, leader.Address,
-			&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), Term: &report.Term, Index: &report.Last.Index})
-		require.NoError(t, <-done)
-
-		f.Cluster.Fabric.Isolate(leader.Name)
+		followers := commitAndRevertFollower(t, f, func(leaderName string) { blockLastTwoWitnesses(f, leaderName) })
 		harness.KillNodes(f.Cluster.Volumes[:2])
-		for range 100 {
-			time.Sleep(100 * time.Millisecond)
-			for _, follower := range followers {
-				require.False(t, f.GetRaftReport(follower).IsLeader, "%s %s", follower.Name, failure)
+		requireNoLeader(t, f, followers)
+	})
+}
+
+func TestCandidateWaitsForThirdOfFourWitnesses(t *testing.T) {
+	harness.RunWithCluster(t, clustertest.Config{VolumeCount: 4}, func(t *testing.T, f *harness.Fixture) {
+		followers := commitAndRevertFollower(t, f, func(leaderName string) { blockLastTwoWitnesses(f, leaderName) })
+		for _, follower := range followers {
+			for _, volume := range f.Cluster.Volumes[:2] {
+				f.Cluster.Fabric.SetDelay(volume.Name, follower.Name, 20*time.Millisecond)
 			}
 		}
+		requireNoLeader(t, f, followers)
+	})
+}
+
+func TestCommitWaitsForThirdOfFourWitnesses(t *testing.T) {
+	harness.RunWithCluster(t, clustertest.Config{VolumeCount: 4}, func(t *testing.T, f *harness.Fixture) {
+		followers := commitAndRevertFollower(t, f, func(leaderName string) {
+			blockLastTwoWitnesses(f, leaderName)
+			time.AfterFunc(80*time.Millisecond, func() { f.Cluster.Fabric.Unblock(leaderName, f.Cluster.Volumes[2].Name) })
+		})
+		harness.KillNodes(f.Cluster.Volumes[:2])
+		requireNoLeader(t, f, followers)
 	})
 }
