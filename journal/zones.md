@@ -54,6 +54,9 @@ were still backing off, and every put was placed on it.
 A silent connection is closed after at most 5 s, and a volume is down after 2, which gives the 3 s. A process that was only restarted has closed its connections, and is used at once. The rule is
 ignored unless the other volumes span 2 domains, or a leader that was cut off from all volumes would give up a domain for no reason.
 
+`spec/reconnection` checks the rule. With 0 or 2 s, a put waits for a connection in backoff. Without the exception, a put is refused or omits a domain
+although it waits for a reconnecting one anyway.
+
 One put in a later run still took 1.09 s, 4 s after the return. By reading, a connection was pinged only while it had calls, so one whose last call was cancelled during the partition kept backing off.
 It is now pinged once it is idle, and so closed.
 

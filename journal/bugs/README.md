@@ -160,7 +160,8 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 ## Rollbacks and marks
 
-[reverted-follower](reverted-follower.md), [checkpoint-replaces-other-history](checkpoint-replaces-other-history.md), [coordinator-outlives-rollback](coordinator-outlives-rollback.md),
+[reverted-follower](reverted-follower.md), [disjoint-witness-quorums](disjoint-witness-quorums.md),
+[checkpoint-replaces-other-history](checkpoint-replaces-other-history.md), [coordinator-outlives-rollback](coordinator-outlives-rollback.md),
 [current-coordinators-exit-beside-stale-majority](current-coordinators-exit-beside-stale-majority.md),
 [dismissal-erases-other-volumes](dismissal-erases-other-volumes.md), [empty-coordinator-skips-mark-check](empty-coordinator-skips-mark-check.md),
 [entry-before-log-has-no-checksum](entry-before-log-has-no-checksum.md), [mark-sync-delays-every-put](mark-sync-delays-every-put.md),
