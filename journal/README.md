@@ -16,6 +16,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [One change feed over several cells](feed-across-cells.md)
 - [Settings between cells](cell-settings.md)
 - [Reconciling and adding cells](cell-reconciliation.md)
+- [The cell lease](cell-lease.md)
 - [Interfaces for other chunk layouts and for cells](layout-and-cell-interfaces.md)
 - [The code layout and the ID types](code-layout.md)
 - [Rules, schema and store as three packages](metadata-layout.md)

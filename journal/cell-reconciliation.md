@@ -62,5 +62,5 @@ state, but prolongs the suspension for a large bucket. Its rate is unmeasured.
 
 ## Limits
 
-A lost cell that is started again serves its old slots to clients that know no other cell, until its first poll of the others suspends it. Metadata without a cell list serves lookups once it has declared all of
-its volumes lost.
+A lost cell that was started again served its old slots, and so did metadata without a cell list once it had declared all of its volumes lost.
+[The cell lease](cell-lease.md) and [a longer wait for volumes](bugs/early-backup-serves-without-volumes.md) closed both.

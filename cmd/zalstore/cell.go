@@ -12,6 +12,7 @@ func newCellCommand() *cobra.Command {
 		newCellListCommand(cluster),
 		newCellMoveCommand(cluster),
 		newCellReconcileCommand(cluster),
+		newCellResumeCommand(cluster),
 	)
 	return command
 }

@@ -205,6 +205,13 @@ groups:
         annotations:
           summary: A cell is suspended or fenced, so no setting can change. A suspended one serves none of its keys.
           action: Run 'zalstore cell reconcile', or repeat an interrupted 'zalstore cell add'.
+      - alert: ZalstoreCellUnconfirmed
+        expr: min by (cell) (zalstore_cell_unconfirmed) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A cell has restarted while other cells are down, and serves none of its keys.
+          action: Start every cell, or run 'zalstore cell resume'.
       - alert: ZalstoreSlotsWithoutOneOwner
         expr: sum(max by (cell) (zalstore_slots_owned)) != 4096
         for: 1m

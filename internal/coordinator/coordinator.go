@@ -58,6 +58,7 @@ type coordinator struct {
 	lookups, queries, accessKeyReads *readPool
 	oldCallers                       oldCallerTable
 	lease                            *lease.Lease
+	cellLease                        *lease.CellLease
 	linkMonitor                      *links.Monitor
 	marks                            *rollback.Checker
 
@@ -134,6 +135,7 @@ func runComponents(ctx context.Context, config Config) (err error) {
 	})
 	c.repairCounter = repair.NewCounter(c.store, c.liveness, config.Logger)
 	c.expiryMetrics = expiry.NewMetrics(config.Registerer)
+	c.registerCellLease()
 	c.registerMetrics()
 	c.registerStateCheck()
 	c.registerMemberMethods()
@@ -223,6 +225,7 @@ func (c *coordinator) serve(ctx context.Context, listener net.Listener) error {
 	c.goroutines.Go(func() { c.linkMonitor.Run(componentContext) })
 	c.goroutines.Go(func() { c.liveness.Run(componentContext) })
 	c.goroutines.Go(func() { c.lease.Run(componentContext) })
+	c.goroutines.Go(func() { c.cellLease.Run(componentContext) })
 	c.goroutines.Go(func() { c.marks.Run(componentContext) })
 	c.goroutines.Go(func() { c.repairCounter.Run(componentContext) })
 	c.goroutines.Go(func() { c.stateChecker.Run(componentContext) })

@@ -38,6 +38,7 @@ type leadership struct {
 	liveness             *liveness.Tracker
 	marks                *rollback.Checker
 	lease                *lease.Lease
+	cellLease            *lease.CellLease
 	linkMonitor          *links.Monitor
 	expiryMetrics        *expiry.Metrics
 	goroutines           *sync.WaitGroup
@@ -109,7 +110,7 @@ func (c *coordinator) newLeadership(ctx context.Context, term uint64, cancel con
 	leader := &leadership{
 		config: &c.config, client: c.client, store: c.store, node: c.node, liveness: c.liveness, marks: c.marks,
 		lease: c.lease, linkMonitor: c.linkMonitor, expiryMetrics: c.expiryMetrics, goroutines: &c.goroutines,
-		completionCheckCount: &c.completionCheckCount,
+		cellLease: c.cellLease, completionCheckCount: &c.completionCheckCount,
 
 		clusterID:        c.node.GetStatus().ClusterID,
 		proposer:         proposer.New(c.node, term),

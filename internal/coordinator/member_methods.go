@@ -74,11 +74,11 @@ func (c *coordinator) checkAnswer(request rpc.Message, arrivalTime time.Time) er
 		if query, _ := request.(*protocol.Query); query.GetListBuckets().GetIsBarrier() {
 			return cmp.Or(versionErr, c.marks.CheckNotRolledBack())
 		}
-		return cmp.Or(checkIsServing(&c.config, c.store), versionErr, c.checkIsCurrent(arrivalTime))
+		return cmp.Or(checkIsServing(&c.config, c.store), versionErr, c.checkOwnsSlots(arrivalTime))
 	case *protocol.ListInventoryRequest:
-		return cmp.Or(c.checkKnowsStripes(request.SupportedVersion), c.checkIsCurrent(arrivalTime))
+		return cmp.Or(c.checkKnowsStripes(request.SupportedVersion), c.checkOwnsSlots(arrivalTime))
 	case *protocol.GetInventoryRequest:
-		return cmp.Or(c.checkKnowsStripes(request.SupportedVersion), c.checkIsCurrent(arrivalTime))
+		return cmp.Or(c.checkKnowsStripes(request.SupportedVersion), c.checkOwnsSlots(arrivalTime))
 	case *protocol.DataKey:
 		return c.checkIsCurrent(arrivalTime)
 	default:
@@ -91,6 +91,11 @@ func (c *coordinator) checkIsCurrent(arrivalTime time.Time) error {
 	return cmp.Or(c.marks.CheckNotRolledBack(), c.lease.CheckRequest(arrivalTime, protocol.Code_UNAVAILABLE))
 }
 
+// checkOwnsSlots also fails if the cell may have been declared lost (R36).
+func (c *coordinator) checkOwnsSlots(arrivalTime time.Time) error {
+	return cmp.Or(c.checkIsCurrent(arrivalTime), c.cellLease.CheckRequest(arrivalTime))
+}
+
 func sendReply[Response rpc.Message](reply rpc.Reply[Response], response Response, err error) {
 	if err != nil {
 		reply.Fail(err)
@@ -100,17 +105,23 @@ func sendReply[Response rpc.Message](reply rpc.Reply[Response], response Respons
 }
 
 func (c *coordinator) getView(_ context.Context, request *protocol.ViewRequest) (*protocol.View, error) {
-	view, volumes := c.getGroupView(), c.liveness.GetSnapshot()
+	view, volumes := c.getCellView(), c.liveness.GetSnapshot()
 	if view.VolumesVersion = volumes.RoutesVersion; view.VolumesVersion != request.VolumesVersion {
 		view.Volumes, view.InitialCoordinatorAddresses = volumes.Routes, c.node.GetStatus().InitialMembers
 	}
-	view.PredecessorClusterIds, view.SlotTable = c.node.GetPredecessorIDs(), c.store.GetSlotTable()
-	view.DeploymentId = c.config.DeploymentID
-	cells := c.store.GetCellState()
-	view.CellList, view.ResumeRevision = cells.List, cells.ResumeRevision
-	view.IsCellSuspended, view.IsCellFenced = cells.IsSuspended, cells.IsFenced
+	view.SlotTable, view.DeploymentId = c.store.GetSlotTable(), c.config.DeploymentID
 	c.linkMonitor.AddSlowNodes(view)
 	return view, nil
+}
+
+// getCellView returns a view without volumes and slots.
+func (c *coordinator) getCellView() *protocol.View {
+	view, cells := c.getGroupView(), c.store.GetCellState()
+	view.PredecessorClusterIds = c.node.GetPredecessorIDs()
+	view.CellList, view.ResumeRevision = cells.List, cells.ResumeRevision
+	view.IsCellSuspended, view.IsCellFenced = cells.IsSuspended, cells.IsFenced
+	view.HasCellLease = cells.HasCellList() && c.cellLease.GetRemaining(time.Now()) > 0
+	return view
 }
 
 // getGroupView returns a view without volumes.

@@ -49,7 +49,8 @@ func (l *leadership) checkLease(message rpc.Message) error {
 	if _, isCommit := message.(*protocol.Commit); isCommit {
 		return nil
 	}
-	return l.lease.CheckRequest(time.Now(), protocol.Code_TOO_FEW_VOLUMES)
+	now := time.Now()
+	return cmp.Or(l.lease.CheckRequest(now, protocol.Code_TOO_FEW_VOLUMES), l.cellLease.CheckRequest(now))
 }
 
 func checkRegistrationLimits(registration *protocol.RegisterVolume, currentTerm uint64) error {

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -22,6 +24,14 @@ func (c *coordinator) registerSlotMetrics(factory promauto.Factory) {
 		Name: "zalstore_cell_unreconciled", Help: "1 while this cell is suspended or fenced.",
 	}, func() float64 {
 		if c.store.GetCellState().CheckNotReconciling() != nil {
+			return 1
+		}
+		return 0
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "zalstore_cell_unconfirmed", Help: "1 while this coordinator waits for other cells to confirm its cell.",
+	}, func() float64 {
+		if c.cellLease.CheckRequest(time.Now()) != nil {
 			return 1
 		}
 		return 0

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -24,6 +25,18 @@ var (
 	MethodReadSettings = rpc.NewMethod[SettingRange, SettingsPage](201, "ReadSettings", rpc.Bulk, rpc.TrustedToCoordinator)
 	// MethodApplyCellCommand logs one of the commands of cells.proto. A refusal is an error.
 	MethodApplyCellCommand = rpc.NewMethod[Command, Empty](202, "ApplyCellCommand", rpc.Bulk, rpc.TrustedToCoordinator)
+)
+
+// CellLeaseDuration is the longest pause after which a coordinator still knows that its cell has not been declared lost
+// (R36).
+const CellLeaseDuration = 5 * time.Second
+
+// Methods of the cell lease, which every coordinator serves.
+var (
+	// MethodGetCurrentView is a linearizable read of a view without volumes and slots.
+	MethodGetCurrentView = rpc.NewMethod[Empty, View](203, "GetCurrentView", rpc.Control, rpc.TrustedToCoordinator)
+	// MethodGrantCellLease is the operator's confirmation that the cell has not been declared lost.
+	MethodGrantCellLease = rpc.NewMethod[Empty, Empty](204, "GrantCellLease", rpc.Control, rpc.TrustedToCoordinator)
 )
 
 // FindCell returns nil if l, which may be nil, does not have cell.

@@ -209,6 +209,8 @@ type View struct {
 	// As in CellState. Only GetView sets them.
 	IsCellSuspended bool `protobuf:"varint,143,opt,name=is_cell_suspended,json=isCellSuspended,proto3" json:"is_cell_suspended,omitempty"`
 	IsCellFenced    bool `protobuf:"varint,144,opt,name=is_cell_fenced,json=isCellFenced,proto3" json:"is_cell_fenced,omitempty"`
+	// The sender has a cell list, and knows that its cell has not been declared lost (R36).
+	HasCellLease bool `protobuf:"varint,180,opt,name=has_cell_lease,json=hasCellLease,proto3" json:"has_cell_lease,omitempty"`
 	// That of the sender's cluster.json, or empty. Only GetView sets it.
 	DeploymentId  string `protobuf:"bytes,190,opt,name=deployment_id,json=deploymentId,proto3" json:"deployment_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -416,6 +418,13 @@ func (x *View) GetIsCellSuspended() bool {
 func (x *View) GetIsCellFenced() bool {
 	if x != nil {
 		return x.IsCellFenced
+	}
+	return false
+}
+
+func (x *View) GetHasCellLease() bool {
+	if x != nil {
+		return x.HasCellLease
 	}
 	return false
 }
@@ -1660,7 +1669,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x05Empty\"]\n" +
 	"\vViewRequest\x12'\n" +
 	"\x0fvolumes_version\x18\x01 \x01(\x06R\x0evolumesVersion\x12%\n" +
-	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\xdd\b\n" +
+	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\x84\t\n" +
 	"\x04View\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1690,7 +1699,8 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\tcell_list\x18\x8d\x01 \x01(\v2\x15.zalstore.v1.CellListR\bcellList\x12(\n" +
 	"\x0fresume_revision\x18\x8e\x01 \x01(\x04R\x0eresumeRevision\x12+\n" +
 	"\x11is_cell_suspended\x18\x8f\x01 \x01(\bR\x0fisCellSuspended\x12%\n" +
-	"\x0eis_cell_fenced\x18\x90\x01 \x01(\bR\fisCellFenced\x12$\n" +
+	"\x0eis_cell_fenced\x18\x90\x01 \x01(\bR\fisCellFenced\x12%\n" +
+	"\x0ehas_cell_lease\x18\xb4\x01 \x01(\bR\fhasCellLease\x12$\n" +
 	"\rdeployment_id\x18\xbe\x01 \x01(\tR\fdeploymentId\"\xe4\x01\n" +
 	"\x12CoordinatorLatency\x12(\n" +
 	"\x10log_write_micros\x18\x01 \x01(\x03R\x0elogWriteMicros\x12!\n" +

@@ -78,6 +78,7 @@ func (m *View) CloneVT() *View {
 	r.ResumeRevision = m.ResumeRevision
 	r.IsCellSuspended = m.IsCellSuspended
 	r.IsCellFenced = m.IsCellFenced
+	r.HasCellLease = m.HasCellLease
 	r.DeploymentId = m.DeploymentId
 	if rhs := m.CoordinatorAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -657,6 +658,9 @@ func (this *View) EqualVT(that *View) bool {
 		return false
 	}
 	if this.IsCellFenced != that.IsCellFenced {
+		return false
+	}
+	if this.HasCellLease != that.HasCellLease {
 		return false
 	}
 	if this.DeploymentId != that.DeploymentId {
@@ -1361,6 +1365,18 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.HasCellLease {
+		i--
+		if m.HasCellLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsCellFenced {
 		i--
@@ -2961,6 +2977,9 @@ func (m *View) SizeVT() (n int) {
 	if m.IsCellFenced {
 		n += 3
 	}
+	if m.HasCellLease {
+		n += 3
+	}
 	l = len(m.DeploymentId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4251,6 +4270,26 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCellFenced = bool(v != 0)
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCellLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCellLease = bool(v != 0)
 		case 190:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeploymentId", wireType)

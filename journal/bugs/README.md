@@ -54,7 +54,8 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 ## Gets and routing
 
 [client-loses-cluster](client-loses-cluster.md), [download-ends-within-grace](download-ends-within-grace.md),
-[emptied-cell-answers-for-all](emptied-cell-answers-for-all.md),
+[early-backup-serves-without-volumes](early-backup-serves-without-volumes.md), [emptied-cell-answers-for-all](emptied-cell-answers-for-all.md),
+[lost-cell-serves-after-restart](lost-cell-serves-after-restart.md),
 [get-fails-on-slow-link](get-fails-on-slow-link.md), [other-gets-prolong-unreadable-get](other-gets-prolong-unreadable-get.md),
 [paused-caller-blames-the-leader](paused-caller-blames-the-leader.md), [paused-get-reports-unreadable](paused-get-reports-unreadable.md),
 [relay-without-leader-is-kept](relay-without-leader-is-kept.md), [slow-link-changes-route](slow-link-changes-route.md),

@@ -11,7 +11,7 @@ and `status` was healthy.
 dismissed still gives no evidence until it has joined again.
 
 Independent testing of that fix found that the old metadata was still served until the first heartbeats. The check of the marks skipped
-volumes that await their move, and no witnesses delay the start of a restored cluster. It now waits for one volume, unless all are lost.
+volumes that await their move, and no witnesses delay the start of a restored cluster. It now waits for one volume, at first [unless all were lost](early-backup-serves-without-volumes.md).
 
 Independent testing of 99d174c found that a volume with an empty disk ended that wait. A coordinator now counts only the volumes that its
 store listed at its start.

@@ -41,6 +41,8 @@ type CellReport struct {
 	// outdated.
 	IsSuspended bool `json:"suspended,omitempty"`
 	IsFenced    bool `json:"fenced,omitempty"`
+	// IsUnconfirmed means that the cell has restarted, and serves nothing until other cells confirm it (R36).
+	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 	// The remaining fields are zero in StateAnswering.
 	VolumeCount      int   `json:"volume_count"`
 	Usage            Usage `json:"usage"`
@@ -62,16 +64,17 @@ func NewCellReport(number uint32, view *protocol.View, err error) CellReport {
 		Leader: view.LeaderAddress, OwnedSlots: owned.String(), OwnedSlotCount: owned.Len(),
 		CopiedSlotCount: view.SlotTable.SelectSlots(protocol.SlotPhase.IsCopy).Len(), slots: view.SlotTable,
 		IsSuspended: view.IsCellSuspended, IsFenced: view.IsCellFenced,
+		IsUnconfirmed: len(view.CellList.GetCells()) > 1 && !view.HasCellLease && !view.IsCellSuspended,
 	}
 }
 
-// FindMisownedSlots returns the slots that none of cells owns, and those that several own. While a cell is down or
-// suspended, the first result is empty.
+// FindMisownedSlots returns the slots that none of cells owns, and those that several own. While a cell is down,
+// suspended or unconfirmed, the first result is empty.
 func FindMisownedSlots(cells []CellReport) (unowned, shared slot.Set) {
 	var owned slot.Set
 	isComplete := len(cells) > 0
 	for _, cell := range cells {
-		if cell.State == StateDown || cell.IsSuspended {
+		if cell.State == StateDown || cell.IsSuspended || cell.IsUnconfirmed {
 			isComplete = false
 			continue
 		}
@@ -107,6 +110,20 @@ func describeUnreconciledCells(r *Report) string {
 		return ""
 	}
 	return strings.Join(lines, "; ") + ": run 'zalstore cell reconcile', or repeat an interrupted 'zalstore cell add'"
+}
+
+func describeUnconfirmedCells(r *Report) string {
+	var lines []string
+	for _, cell := range r.Cells {
+		if cell.IsUnconfirmed {
+			lines = append(lines, fmt.Sprintf("cell %d has restarted, and serves nothing until other cells confirm it",
+				cell.Number))
+		}
+	}
+	if len(lines) == 0 {
+		return ""
+	}
+	return strings.Join(lines, "; ") + ": start every cell, or run 'zalstore cell resume'"
 }
 
 func describeMisownedSlots(r *Report) string {

@@ -29,6 +29,7 @@ var Checks = slices.Concat(clusterChecks, cellChecks)
 var clusterChecks = []Check{
 	{SeverityProblem, describeDownCells, "ZalstoreNoLeader", "A cell is down"},
 	{SeverityProblem, describeUnreconciledCells, "ZalstoreCellNotReconciled", "A cell is suspended or fenced"},
+	{SeverityProblem, describeUnconfirmedCells, "ZalstoreCellUnconfirmed", "A restarted cell is unconfirmed"},
 	{SeverityProblem, describeMisownedSlots, "ZalstoreSlotsWithoutOneOwner", "Slots lack exactly one owner"},
 	{SeverityWarning, describeOldCopies, "ZalstoreSlotCopiesKept", "A copy of slots remains"},
 }

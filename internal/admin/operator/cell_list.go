@@ -85,3 +85,9 @@ func (c *Client) GetCellReport(ctx context.Context) (*protocol.CellReport, error
 	return routing.CallLeaderWithTimeout(ctx, c.Router, protocol.MethodGetCellReport, &protocol.CellReportRequest{},
 		statusTimeout)
 }
+
+// GrantCellLease makes the cell serve without the confirmation of other cells (R36).
+func (c *Client) GrantCellLease(ctx context.Context) error {
+	_, err := routing.CallLeaderWithTimeout(ctx, c.Router, protocol.MethodGrantCellLease, &protocol.Empty{}, statusTimeout)
+	return err
+}

@@ -60,7 +60,7 @@ func TestClusterInPlaceOfTheFirstCellStopsServingOnceAnotherCellReturns(t *testi
 		store := f.connectStore(0)
 		_, err := store.Head(t.Context(), bucket, key)
 		require.ErrorIs(t, err, client.ErrUnavailable)
-		require.ErrorContains(t, err, "another cell expects cell 0")
+		require.ErrorContains(t, err, "expects cell 0")
 		require.ErrorIs(t, store.CreateBucket(t.Context(), bucket), client.ErrUnavailable)
 	})
 }

@@ -326,3 +326,22 @@ func (f *fixture) requireIntact() {
 	require.NoError(f.t, err)
 	require.NoError(f.t, result.GetError(), result.Problems)
 }
+
+// requireCurrentOrUnavailable requires that Head of key through store returns expectedETag or ErrUnavailable.
+func (f *fixture) requireCurrentOrUnavailable(store *client.Client, key, expectedETag string) {
+	f.t.Helper()
+	info, err := store.Head(f.t.Context(), bucket, key)
+	if err != nil {
+		require.NotErrorIs(f.t, err, client.ErrNotFound, "Head reported an acknowledged key as absent")
+		require.ErrorIs(f.t, err, client.ErrUnavailable)
+		return
+	}
+	require.Equal(f.t, expectedETag, info.ETag, "Head returned the ETag of an overwritten version")
+}
+
+// overwriteKey writes new content to key, and returns its ETag.
+func (f *fixture) overwriteKey(key string) string {
+	info, err := f.store.Put(f.t.Context(), bucket, key, strings.NewReader("new content"), nil)
+	require.NoError(f.t, err)
+	return info.ETag
+}

@@ -61,7 +61,7 @@ func Run(ctx context.Context, config Config, options Options) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := found.checkLostCellsAreSilent(ctx); err != nil {
+	if err := found.checkLostCellsAreSilent(ctx, previewSilenceDuration); err != nil {
 		return nil, err
 	}
 	if !found.needsReconciliation() {
@@ -74,6 +74,10 @@ func Run(ctx context.Context, config Config, options Options) (*Plan, error) {
 	config.reportProgress("fencing the cells")
 	if err := fenceCells(ctx, found.cells); err != nil {
 		return nil, err
+	}
+	// A lost cell that starts from now on gets no cell lease, because the fenced cells confirm none.
+	if err := found.checkLostCellsAreSilent(ctx, silenceDuration); err != nil {
+		return nil, fmt.Errorf("%w; no setting can change until 'zalstore cell reconcile' succeeds", err)
 	}
 	plan, err := confirmPlan(ctx, found, options, preview)
 	if err != nil {
@@ -104,26 +108,6 @@ func (c *cluster) needsReconciliation() bool {
 	}
 	return len(c.listNewlyLostCells()) > 0 || slices.ContainsFunc(c.cells, (*cell).needsReconciliation) ||
 		slices.ContainsFunc(c.cells, isOutOfStep)
-}
-
-// checkLostCellsAreSilent fails if any coordinator of a cell that is about to be left out answers as its member.
-func (c *cluster) checkLostCellsAreSilent(ctx context.Context) error {
-	for _, number := range c.listNewlyLostCells() {
-		lost, record := c.contacted[number], c.list.FindCell(number)
-		if lost == nil {
-			continue
-		}
-		for _, address := range slices.Concat(lost.admin.GetConfiguredCoordinators(), record.GetCoordinatorAddresses()) {
-			callContext, cancel := context.WithTimeout(ctx, protocol.UnavailableTimeout)
-			view, _ := protocol.MethodGetView.Call(callContext, lost.admin.Router.GetCoordinatorPeer(address),
-				&protocol.ViewRequest{})
-			if cancel(); view.GetCellList() != nil && view.Cell == number {
-				return fmt.Errorf("cell %d is not lost: its coordinator %s answers; recover the cell, or stop all of its nodes",
-					number, address)
-			}
-		}
-	}
-	return ctx.Err()
 }
 
 // confirmPlan returns the plan for the cells' latest reports. It asks the operator unless that equals confirmed.

@@ -1,14 +1,14 @@
 // Package lease keeps the coordinators of a cluster that a restore has replaced from serving (R17). Their Raft group
 // may be intact, and to a coordinator that reaches no volume, a fence looks like an outage of all volumes. So each
 // coordinator serves only within protocol.VolumeLeaseDuration of calling an unfenced volume of its own cluster, and a
-// restore waits for that long after it has fenced them all.
+// restore waits for that long after it has fenced them all. CellLease does the same for a cell that has been declared
+// lost (R36).
 package lease
 
 import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
@@ -31,46 +31,16 @@ type Config struct {
 
 // Lease is the volume lease of one coordinator. It is safe for concurrent use.
 type Lease struct {
+	deadline
 	config Config
-	expiry atomic.Pointer[expiry]
 	// pendingTargets holds each callTarget that has yet to answer.
 	pendingTargets sync.Map
 	calls          sync.WaitGroup
 }
 
-// expiry has passed once either clock says so. The wall clock can be set back, and the monotonic clock stands still
-// while the machine is suspended.
-type expiry struct {
-	monotonicTime time.Time
-	unixNanos     int64
-}
-
-func (e *expiry) getRemaining(now time.Time) time.Duration {
-	return max(min(e.monotonicTime.Sub(now), time.Duration(e.unixNanos-now.UnixNano())), 0)
-}
-
 // New returns a lease that is not held until Run has obtained it.
 func New(config Config) *Lease {
-	lease := &Lease{config: config}
-	now := time.Now()
-	lease.expiry.Store(&expiry{monotonicTime: now, unixNanos: now.UnixNano()})
-	return lease
-}
-
-// GetRemaining returns for how long after now the lease is held, or 0.
-func (l *Lease) GetRemaining(now time.Time) time.Duration {
-	return l.expiry.Load().getRemaining(now)
-}
-
-// extendUntil never shortens the lease.
-func (l *Lease) extendUntil(expiryTime time.Time) {
-	next := &expiry{monotonicTime: expiryTime, unixNanos: expiryTime.UnixNano()}
-	for {
-		current, now := l.expiry.Load(), time.Now()
-		if current.getRemaining(now) >= next.getRemaining(now) || l.expiry.CompareAndSwap(current, next) {
-			return
-		}
-	}
+	return &Lease{config: config}
 }
 
 // CheckRequest returns an error with code unless the coordinator may serve a client's request that arrived by

@@ -57,6 +57,7 @@ func (a *Announcements) CheckIsListedCell(ownID protocol.ClusterID, getCellState
 		return nil
 	}
 	return protocol.Errorf(protocol.Code_UNAVAILABLE,
-		"cluster %016x has no cell list, but another cell expects cell %d (cluster %016x) at its addresses: restore that "+
-			"cell's latest backup, or declare it lost and restart these coordinators", ownID, record.Cell, record.ClusterId)
+		"cluster %016x has no cell list, but another cell or a volume expects cell %d (cluster %016x) at its addresses: "+
+			"restore that cell's latest backup, or declare it lost and restart these coordinators",
+		ownID, record.Cell, record.ClusterId)
 }

@@ -76,6 +76,7 @@ func (r *Registry) ListRefusals() []string {
 func (r *Registry) registerVolume(request *protocol.RegisterVolume, callback Callback) {
 	if request.RequiresCellList && !r.config.Store.GetCellState().HasCellList() {
 		// A restore cannot check the volumes that are down. It serves no client until a volume has moved.
+		r.announceCellList()
 		callback(nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"the metadata has no cell list, but the volume belongs to a cluster of several cells: %s",
 			quorum.LaterBackupAdvice))
@@ -104,6 +105,24 @@ func (r *Registry) registerVolume(request *protocol.RegisterVolume, callback Cal
 		r.config.Goroutines.Go(func() { finish(r.admitRegistration(request, false)) })
 	default:
 		finish(r.admitRegistration(request, false))
+	}
+}
+
+// announceCellList stops all members from serving, as an announcement of another cell does. A volume that has been down
+// since before 'zalstore cell add' could otherwise vouch for the metadata (R33).
+func (r *Registry) announceCellList() {
+	predecessorIDs := r.config.Node.GetPredecessorIDs()
+	if len(predecessorIDs) == 0 {
+		return
+	}
+	record := &protocol.CellRecord{ClusterId: predecessorIDs[0]}
+	for _, member := range r.config.Node.GetStatus().Members {
+		r.config.Goroutines.Go(func() {
+			ctx, cancel := context.WithTimeout(context.Background(), quorum.SyncTimeout)
+			defer cancel()
+			// The volume repeats its registration at each start.
+			_, _ = protocol.MethodAnnounceCell.Call(ctx, r.config.Client.GetPeer(member.Address), record)
+		})
 	}
 }
 

@@ -140,7 +140,7 @@ func (c *Checker) checkMarks(
 		}
 	}
 	c.uncheckedNames.Store(&uncheckedNames)
-	c.awaitsFirstMove.Store(awaitsMove && !hasCheckedMoved)
+	c.awaitsFirstMove.Store(awaitsMove && !hasCheckedMoved || c.isRestoredWithoutVolumes())
 	c.awaitsFirstVolume.Store(c.awaitsFirstMove.Load() || c.config.Node.MayHaveForked() && len(isChecked) == 0)
 	switch count := uint64(len(mayBeAhead)); {
 	case c.awaitsFirstVolume.Load():
@@ -150,6 +150,24 @@ func (c *Checker) checkMarks(
 	case count == 0 || count+c.config.Store.CountAheadVolumes() < protocol.RollbackVolumeCount:
 		c.hasCheckedRunning.Store(true)
 	}
+}
+
+// isRestoredWithoutVolumes reports whether the metadata was restored, and no running volume vouches for it. It may
+// then be from before the volumes' move (R20) or from before 'zalstore cell add' (R33), which only they have recorded,
+// so their loss proves nothing. A volume with a replica vouches too: only a cluster that has served gives it one.
+func (c *Checker) isRestoredWithoutVolumes() bool {
+	if len(c.config.Node.GetPredecessorIDs()) == 0 {
+		return false
+	}
+	hasSilentVolume := false
+	for _, volume := range c.config.Liveness.GetSnapshot().Volumes {
+		if c.config.Liveness.GetHeartbeat(volume.VolumeId) == nil {
+			hasSilentVolume = hasSilentVolume || volume.State != protocol.VolumeState_VOLUME_REMOVED
+		} else if c.hasMoved(volume) || c.config.Store.GetReplicaCount(volume.VolumeId) > 0 {
+			return false
+		}
+	}
+	return hasSilentVolume
 }
 
 // hasMoved reports whether volume has moved to this cluster, or stands in for those that never will: a forced release
@@ -192,7 +210,7 @@ func (c *Checker) checkMarksAreKnown() error {
 	remedy := "see 'zalstore status'"
 	if c.awaitsFirstMove.Load() {
 		remedy = "move a volume to the restored cluster or, if all their disks are dead, add new ones and run " +
-			"'zalstore retained release --force'"
+			"'zalstore retained release --force', but never on a backup from before a 'zalstore cell add'"
 	}
 	return protocol.Errorf(protocol.Code_UNAVAILABLE,
 		"coordinator %s has started, and the volumes' marks have not yet ruled out a rollback; %s",

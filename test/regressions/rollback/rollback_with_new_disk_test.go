@@ -9,7 +9,6 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
@@ -65,8 +64,5 @@ func TestNewDiskDoesNotRuleOutRollbackToEmptyFollowers(t *testing.T) {
 
 // The outage exceeds the default lost timeout of 5 minutes.
 func TestLostVolumesDoNotRuleOutRollbackToBeforeTheMove(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "Some rollbacks of all coordinators go unnoticed", Failure: "the old metadata was served",
-	})
 	requireNewDiskDoesNotRuleOutRollback(t, 10*time.Second, 6*time.Minute, 0)
 }
