@@ -219,6 +219,7 @@ func (c *mixedCluster) restoreBackup(path string, flags ...string) {
 		"restore", path, "--data-dir", first.DataDirectory, "--advertise", first.Address, "--yes", "--json",
 	}
 	if slices.Contains(flags, "--force") {
+		c.waitUntilStoresAreOpen()
 		require.Contains(c.t, command.Run(c.t, arguments...).Stderr, "an earlier release")
 	}
 	var plan recovery.Plan
@@ -229,6 +230,19 @@ func (c *mixedCluster) restoreBackup(path string, flags ...string) {
 	}
 	c.installOnAllNodes()
 	c.admin = c.NewOperator()
+}
+
+// waitUntilStoresAreOpen waits until each volume can answer as a witness, which needs no coordinator.
+func (c *mixedCluster) waitUntilStoresAreOpen() {
+	testcluster.WaitUntil(c.t, func() error {
+		for _, n := range c.Volumes {
+			if log := n.ReadLog(); strings.Count(log, "chunk store opened") < strings.Count(log, "node starting") ||
+				!strings.Contains(log, "secret_generations") {
+				return fmt.Errorf("%s has not opened its store with this release", n.Name)
+			}
+		}
+		return nil
+	})
 }
 
 // waitForVolumes waits until all nodes are up, and the volumes have registered or named the root key that they need.
