@@ -19,6 +19,7 @@ type BucketInfo struct {
 	// the first release.
 	ObjectCount, Bytes int64
 	Versioning         Versioning
+	Lock               BucketLock
 	// Noncurrent describes the earlier versions and the delete markers, which ObjectCount and Bytes omit.
 	Noncurrent VersionCounts
 	// CORS is the value last given to SetBucketCORS.
@@ -157,7 +158,7 @@ func decodeBucket(bucket *protocol.Bucket) BucketInfo {
 		Policy: bucket.Policy.GetDocument(), PublicPrefixes: bucket.GetPublicPrefixes(), ObjectCount: -1, Bytes: -1,
 	}
 	info.decodeAttributes(bucket)
-	info.Versioning = Versioning(bucket.Versioning)
+	info.Versioning, info.Lock = Versioning(bucket.Versioning), decodeBucketLock(bucket.Lock)
 	if bucket.Usage != nil {
 		info.ObjectCount = int64(bucket.Usage.ObjectCount)
 		info.Noncurrent = VersionCounts{

@@ -113,6 +113,7 @@ func decodeObjectInto(headers map[string]string, key string, object *protocol.Ob
 		Checksum:  decodeChecksum(object.GetDigests()),
 		PartCount: int(object.GetPartCount()),
 		IsStriped: object.GetIsStriped(),
+		Lock:      decodeLock(object.GetLock()),
 	}
 }
 

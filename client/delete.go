@@ -19,6 +19,8 @@ type DeleteOptions struct {
 	VersionID VersionID
 	// IfUnversioned makes a delete with a VersionID fail with ErrBucketVersioned unless versioning is off.
 	IfUnversioned bool
+	// BypassGovernance lets a delete with a VersionID remove a version that has RetentionGovernance.
+	BypassGovernance bool
 
 	// ifOlderVersion, if not 0, is the version that must directly precede the one that VersionID names.
 	ifOlderVersion Version
@@ -32,7 +34,7 @@ type DeleteResult struct {
 }
 
 // Delete removes key, or hides it behind a delete marker if the bucket has versioning. Without a condition, deleting an
-// absent key or version succeeds.
+// absent key or version succeeds. Deleting a version that Object Lock protects fails with [ErrLocked].
 func (c *Client) Delete(ctx context.Context, bucket, key string, options *DeleteOptions) error {
 	_, err := c.DeleteObject(ctx, bucket, key, options)
 	return err
@@ -101,5 +103,6 @@ func newDeleteMutation(bucket, key string, options DeleteOptions) *protocol.Muta
 	return &protocol.Mutation{Operation: &protocol.Mutation_DeleteVersion{DeleteVersion: &protocol.DeleteVersion{
 		Bucket: bucket, Key: key, VersionId: string(options.VersionID), Condition: condition,
 		IfUnversioned: options.IfUnversioned, IfOlderVersion: uint64(options.ifOlderVersion),
+		BypassesGovernance: options.BypassGovernance,
 	}}}
 }

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -20,6 +22,11 @@ type DeleteAllVersionsOptions struct {
 	DryRun bool
 	// OnProgress, if not nil, receives the number of versions and delete markers that have been listed.
 	OnProgress func(count int)
+	// BypassGovernance is as in DeleteOptions.
+	BypassGovernance bool
+	// OnLocked, if not nil, receives each version that Object Lock has kept, one call at a time. With DryRun, that is
+	// decided from the listed lock and this machine's clock.
+	OnLocked func(ObjectInfo)
 }
 
 // VersionCounts describes a set of versions.
@@ -31,6 +38,9 @@ type VersionCounts struct {
 // DeleteAllVersions permanently deletes every version and delete marker of key, in any bucket. Versions that are
 // written during the call may remain. No earlier version becomes current meanwhile, also if the call fails. The result
 // counts the acknowledged deletes, and repeating the call does the remaining ones.
+//
+// A version that Object Lock protects remains, and so does the latest version of its key, whose removal could expose
+// it. The call deletes all others, and then fails with [ErrLocked] unless it is a DryRun.
 func (c *Client) DeleteAllVersions(
 	ctx context.Context, bucket, key string, options *DeleteAllVersionsOptions,
 ) (VersionCounts, error) {
@@ -45,6 +55,10 @@ func (c *Client) DeleteAllVersions(
 	job := versionDeletion{DeleteAllVersionsOptions: getOptions(options), client: c, bucket: bucket, group: group}
 	listingErr := job.startDeletes(WithIdempotencyToken(ctx, ""), listingContext, key)
 	err := cmp.Or(group.Wait(), listingErr)
+	if err == nil && job.lockedCount > 0 && !job.DryRun {
+		err = fmt.Errorf("%d protected versions and the latest versions of their keys remain: %w",
+			job.lockedCount, job.firstLockErr)
+	}
 	return job.counts, err
 }
 
@@ -55,8 +69,10 @@ type versionDeletion struct {
 	bucket string
 	group  *errgroup.Group
 
-	mutex  sync.Mutex
-	counts VersionCounts
+	mutex        sync.Mutex
+	counts       VersionCounts
+	lockedCount  int
+	firstLockErr error
 }
 
 // keyDeletion delays the delete of a key's latest version until its other versions are gone.
@@ -106,7 +122,7 @@ func (d *versionDeletion) startNoncurrentDelete(ctx context.Context, key *keyDel
 		} else if err != nil {
 			key.hasFailed.Store(true)
 		}
-		return err
+		return ignoreLocked(err)
 	})
 }
 
@@ -117,14 +133,14 @@ func (d *versionDeletion) startLatestDelete(ctx context.Context, key *keyDeletio
 	}
 	d.group.Go(func() error {
 		if key.noncurrentDeletes.Wait(); key.hasFailed.Load() {
-			return nil // The failed delete returns its error to the group.
+			return nil // The failed delete returns its error to the group, or has recorded its lock.
 		}
 		// One at a time and oldest first, a delete has no earlier version to expose.
 		key.postponed[-1] = key.latest
 		for _, index := range slices.Backward(slices.Sorted(maps.Keys(key.postponed))) {
 			err := d.deleteVersion(ctx, key.postponed[index], Condition{})
 			if err != nil && !errors.Is(err, ErrPreconditionFailed) {
-				return err
+				return ignoreLocked(err)
 			}
 		}
 		return nil
@@ -133,7 +149,7 @@ func (d *versionDeletion) startLatestDelete(ctx context.Context, key *keyDeletio
 
 // sendDelete also fails with ErrPreconditionFailed for a null version that is gone. Its ID may name a later write.
 func (d *versionDeletion) sendDelete(ctx context.Context, version ObjectInfo, condition Condition) error {
-	options := &DeleteOptions{VersionID: version.VersionID, Condition: condition}
+	options := &DeleteOptions{VersionID: version.VersionID, Condition: condition, BypassGovernance: d.BypassGovernance}
 	if version.VersionID == NullVersionID {
 		if version.Version != unknownVersion {
 			options.Condition.IfVersion = version.Version
@@ -149,17 +165,45 @@ func (d *versionDeletion) sendDelete(ctx context.Context, version ObjectInfo, co
 }
 
 func (d *versionDeletion) deleteVersion(ctx context.Context, version ObjectInfo, condition Condition) error {
-	if !d.DryRun {
-		if err := d.sendDelete(ctx, version, condition); err != nil {
-			return err
-		}
+	var err error
+	if d.DryRun {
+		err = d.predictRefusal(version.Lock)
+	} else {
+		err = d.sendDelete(ctx, version, condition)
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if errors.Is(err, ErrLocked) {
+		d.lockedCount, d.firstLockErr = d.lockedCount+1, cmp.Or(d.firstLockErr, err)
+		if d.OnLocked != nil {
+			d.OnLocked(version)
+		}
+	}
+	if err != nil {
+		return err
+	}
 	if d.counts.Bytes += version.Size; version.IsDeleteMarker {
 		d.counts.DeleteMarkerCount++
 	} else {
 		d.counts.ObjectCount++
 	}
 	return nil
+}
+
+func (d *versionDeletion) predictRefusal(lock ObjectLock) error {
+	if d.BypassGovernance && lock.Retention.Mode == RetentionGovernance {
+		lock.Retention = Retention{}
+	}
+	if lock.IsProtected(time.Now()) {
+		return ErrLocked
+	}
+	return nil
+}
+
+// ignoreLocked lets the deletes of other versions continue.
+func ignoreLocked(err error) error {
+	if errors.Is(err, ErrLocked) {
+		return nil
+	}
+	return err
 }

@@ -129,6 +129,9 @@ var errorsByCode = map[protocol.Code]error{
 	protocol.Code_VERSION_IS_DELETE_MARKER: ErrVersionIsDeleteMarker,
 	protocol.Code_PUBLIC_ACCESS_BLOCKED:    ErrPublicAccessBlocked,
 	protocol.Code_BUCKET_VERSIONED:         ErrBucketVersioned,
+	protocol.Code_OBJECT_LOCKED:            ErrLocked,
+	protocol.Code_LOCK_NOT_ENABLED:         ErrLockNotEnabled,
+	protocol.Code_INVALID_BUCKET_STATE:     ErrInvalidBucketState,
 }
 
 // callbackError is an error of a function that the caller supplied. It is given no class.

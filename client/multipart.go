@@ -15,7 +15,8 @@ func (c *Client) CreateUpload(ctx context.Context, bucket, key string, options *
 	defer call.end(&err)
 	settings := getOptions(options)
 	headers, err := encodeTaggedHeaders(settings.Headers, settings.Tags)
-	if err = cmp.Or(validateObjectName(bucket, key), err); err != nil {
+	lock, lockErr := encodeLock(settings.Lock)
+	if err = cmp.Or(validateObjectName(bucket, key), err, lockErr); err != nil {
 		return Upload{}, err
 	}
 	target := newKeyTarget(bucket, key)
@@ -24,7 +25,7 @@ func (c *Client) CreateUpload(ctx context.Context, bucket, key string, options *
 	}
 	reference, err := c.createUpload(ctx, target, identity{"CreateUpload", bucket, key}, &protocol.Upload{
 		Bucket: bucket, Key: key, IsMultipart: true, Headers: headers, Condition: encodeCondition(settings.Condition),
-		ChecksumAlgorithm: settings.ChecksumAlgorithm, ChecksumIsComposite: settings.ChecksumIsComposite,
+		ChecksumAlgorithm: settings.ChecksumAlgorithm, ChecksumIsComposite: settings.ChecksumIsComposite, Lock: lock,
 	})
 	if err != nil {
 		return Upload{}, exportError(err)

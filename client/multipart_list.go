@@ -84,7 +84,7 @@ func decodeUpload(upload *protocol.Upload) UploadInfo {
 		Upload: Upload{Bucket: upload.Bucket, Key: upload.Key, ID: protocol.FormatUploadID(upload.UploadId)},
 		UploadOptions: UploadOptions{
 			Headers: decodeHeadersInto(nil, upload.Headers), ChecksumAlgorithm: upload.ChecksumAlgorithm,
-			ChecksumIsComposite: upload.ChecksumIsComposite,
+			ChecksumIsComposite: upload.ChecksumIsComposite, Lock: decodeLock(upload.Lock),
 			Condition: Condition{
 				IfMatch: upload.Condition.GetIfMatch(), IfAbsent: upload.Condition.GetIfAbsent(),
 				IfVersion:       Version(upload.Condition.GetIfVersion()),

@@ -15,6 +15,8 @@ type UploadOptions struct {
 	Headers map[string]string
 	// Tags, if not nil, become the tags of the object. UploadInfo has them in Headers.
 	Tags map[string]string
+	// Lock is as in PutOptions. The default of the bucket is that at the completion.
+	Lock ObjectLock
 	// Condition is evaluated when the upload completes, in addition to that of CompleteOptions.
 	Condition Condition
 	// ChecksumAlgorithm and ChecksumIsComposite are stored for the application.

@@ -31,6 +31,7 @@ type objectPut struct {
 	bucket, key string
 	headers     []*protocol.Header
 	condition   *protocol.Condition
+	lock        *protocol.ObjectLock
 	body        *putBody
 }
 
@@ -40,7 +41,8 @@ func (c *Client) put(
 	condition *protocol.Condition,
 ) (ObjectInfo, error) {
 	headers, err := encodeTaggedHeaders(options.Headers, options.Tags)
-	if err = cmp.Or(validateObjectName(bucket, key), err); err != nil {
+	lock, lockErr := encodeLock(options.Lock)
+	if err = cmp.Or(validateObjectName(bucket, key), err, lockErr); err != nil {
 		return ObjectInfo{}, err
 	}
 	body, err := c.openBody(ctx, request, &protocol.Owner{Bucket: bucket, Key: key}, reader, options)
@@ -48,7 +50,7 @@ func (c *Client) put(
 		return ObjectInfo{}, err
 	}
 	defer body.close()
-	put := objectPut{client: c, bucket: bucket, key: key, headers: headers, condition: condition, body: body}
+	put := objectPut{client: c, bucket: bucket, key: key, headers: headers, condition: condition, lock: lock, body: body}
 	outcome, err := put.run(ctx)
 	if err != nil {
 		return ObjectInfo{}, err
@@ -75,7 +77,7 @@ func (p *objectPut) run(ctx context.Context) (*protocol.Outcome, error) {
 		return p.client.mutateOnce(ctx, p.body.getTarget(), p.getOwner(),
 			&protocol.Mutation{Operation: &protocol.Mutation_PutEmptyObject{
 				PutEmptyObject: &protocol.PutEmptyObject{
-					Bucket: p.bucket, Key: p.key, Digests: p.body.digests, Headers: p.headers, Condition: p.condition,
+					Bucket: p.bucket, Key: p.key, Digests: p.body.digests, Headers: p.headers, Condition: p.condition, Lock: p.lock,
 				},
 			}}, p.newFinalStep(nil))
 	default:
@@ -109,7 +111,7 @@ func (p *objectPut) writeSingleChunk(ctx context.Context, payload *buffer.Buffer
 	ctx, target := p.body.transfer.Attach(ctx), p.body.getTarget()
 	description := &protocol.ChunkWrite{
 		Owner: p.getOwner(), Headers: p.headers, Condition: p.condition, Digests: p.body.digests,
-		DescribesObject: p.body.request.isCopy,
+		DescribesObject: p.body.request.isCopy, Lock: p.lock,
 	}
 	write := p.client.startWrite(ctx, target, description.Owner, payload.Len())
 	var clock requestClock
@@ -132,7 +134,7 @@ func (p *objectPut) writeSingleChunk(ctx context.Context, payload *buffer.Buffer
 // writeUpload stores a body of several chunks as an upload with one part. It releases first.
 func (p *objectPut) writeUpload(ctx context.Context, first *splitter.Chunk) (*protocol.Outcome, error) {
 	upload, err := p.client.createUpload(ctx, p.body.getTarget(), nil,
-		&protocol.Upload{Bucket: p.bucket, Key: p.key, Headers: p.headers})
+		&protocol.Upload{Bucket: p.bucket, Key: p.key, Headers: p.headers, Lock: p.lock})
 	if err != nil {
 		first.Release()
 		return nil, protocol.WithoutEffect(err)

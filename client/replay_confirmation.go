@@ -86,6 +86,7 @@ func (p *objectPut) confirmObject(ctx context.Context, _ string) (*protocol.Outc
 		err = checkETagCondition(p.key, current, p.condition)
 	}
 	if err != nil || !isObject(current) || current.PartCount > 0 || !p.body.hasDigests(current.Digests) ||
+		!hasRequestedLock(current.Lock, p.lock) ||
 		!maps.Equal(decodeHeadersInto(nil, current.Headers), decodeHeadersInto(nil, p.headers)) {
 		return nil, err
 	}

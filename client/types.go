@@ -50,6 +50,8 @@ type ObjectInfo struct {
 	PartCount int
 	// IsStriped means that a [Transition] has converted the content. S3 calls that the storage class STANDARD_IA.
 	IsStriped bool
+	// Lock is set by Get, Head and listings, but not by a write.
+	Lock ObjectLock
 }
 
 // Version identifies one write of a key. Unlike an ETag it never repeats, even if the same content is put again. It
@@ -97,6 +99,9 @@ type PutOptions struct {
 	Headers map[string]string
 	// Tags, if not nil, are the object's tags. A part has none.
 	Tags map[string]string
+	// Lock needs a bucket with Object Lock, whose default applies if it has no retention. A part has none, and a copy
+	// never inherits that of its source.
+	Lock ObjectLock
 	// Condition does not apply to a part.
 	Condition Condition
 	// ExpectedMD5, if not nil, is the MD5 that the body must have.

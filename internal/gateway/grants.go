@@ -23,6 +23,8 @@ const (
 	accessGet
 	accessGetTags
 	accessGetACL
+	accessGetRetention
+	accessGetLegalHold
 	accessList
 	accessListVersions
 	accessListUploads
@@ -35,13 +37,17 @@ const (
 	accessPutTags
 	accessDeleteTags
 	accessPutACL
+	accessPutRetention
+	accessPutLegalHold
 	accessAbort
 	// accessAnyDelete admits a request of which deleteIfGranted then checks each delete.
 	accessAnyDelete
 	accessDelete
 	accessDeleteVersion
+	// No session has the remaining ones.
 	accessConfigure
 	accessAdminister
+	accessBypassGovernance
 )
 
 // requirement is what an access needs.
@@ -76,6 +82,12 @@ var requirements = [...]requirement{
 	},
 	accessConfigure:  {client.ActionConfigure, 0, 0, 0},
 	accessAdminister: {client.ActionAdminister, 0, 0, 0},
+
+	accessGetRetention:     {client.ActionGet, session.GetObjectRetention, session.GetObjectRetention, 0},
+	accessGetLegalHold:     {client.ActionGet, session.GetObjectLegalHold, session.GetObjectLegalHold, 0},
+	accessPutRetention:     {client.ActionLock, session.PutObjectRetention, session.PutObjectRetention, 0},
+	accessPutLegalHold:     {client.ActionLock, session.PutObjectLegalHold, session.PutObjectLegalHold, 0},
+	accessBypassGovernance: {client.ActionBypassGovernance, 0, 0, 0},
 }
 
 func (a access) isWrite() bool {

@@ -108,7 +108,7 @@ func (h *handler) serveWrite(r *request) error {
 		return err
 	}
 	r.ctx = r.withRequestIdentity(nil)
-	err := cmp.Or(r.rejectUnusedTags(), r.checkTagAccess(joinHeader(r.Header, taggingHeader) != ""),
+	err := cmp.Or(r.rejectUnusedTags(), r.rejectUnusedLock(), r.checkTagAccess(joinHeader(r.Header, taggingHeader) != ""),
 		h.confirmPublicACL(r, r.Header[aclHeader]), h.confirmEncryption(r, r.Header))
 	if checkDelivery := h.guardWrite(r); err == nil && r.ContentLength == 0 {
 		err = checkDelivery()

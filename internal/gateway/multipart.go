@@ -60,6 +60,9 @@ func (h *handler) createUpload(r *request) error {
 	if options.Headers, err = parseObjectHeaders(r.Header); err != nil {
 		return err
 	}
+	if options.Lock, err = r.parseLockHeaders(r.Header); err != nil {
+		return err
+	}
 	// minio-go sends the condition of a large put only here, and not with the completion.
 	if options.Condition, err = parseWriteCondition(r.Header); err != nil {
 		return err

@@ -115,10 +115,13 @@ func (h *handler) copyObject(r *request) error {
 	if options.Tags, err = parseCopyTags(r.Header); err != nil {
 		return err
 	}
+	if options.Lock, err = r.parseLockHeaders(r.Header); err != nil {
+		return err
+	}
 	switch directive := r.Header.Get("X-Amz-Metadata-Directive"); strings.ToUpper(directive) {
 	case "", "COPY":
 		hasOtherChange := r.Header.Get(checksumAlgorithmHeader) != "" || r.Header.Get("X-Amz-Storage-Class") != "" ||
-			r.Header.Get(encryptionHeader) != "" || options.Tags != nil
+			r.Header.Get(encryptionHeader) != "" || options.Tags != nil || options.Lock != client.ObjectLock{}
 		if source.Bucket == r.bucket && source.Key == r.key && source.VersionID == "" && !hasOtherChange {
 			return s3error.InvalidRequest.Errorf("a copy of a key onto itself must change something; " +
 				"set x-amz-metadata-directive to REPLACE")

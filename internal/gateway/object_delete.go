@@ -43,11 +43,12 @@ func (h *handler) deleteIfGranted(
 	if err := h.requestLog.logDeleteAhead(r, loggedObject{key: key, requestedVersionID: options.VersionID}); err != nil {
 		return client.DeleteResult{}, err
 	}
+	options.BypassGovernance = options.VersionID != "" && r.bypassesGovernance(key)
 	result, err := h.client.DeleteObject(ctx, r.bucket, key, &options)
 	if errors.Is(err, client.ErrBucketVersioned) {
 		err = r.accessKey.checkAccess(subject, accessDeleteVersion)
 	}
-	return result, err
+	return result, r.explainLockRefusal(key, err)
 }
 
 type deleteRequest struct {

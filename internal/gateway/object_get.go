@@ -162,6 +162,7 @@ func (r *request) sendObjectHeaders(object *client.Object, isPartial, selectsPar
 	r.setValidatorHeaders(&object.ObjectInfo)
 	r.setObjectHeaders(object.Headers)
 	r.setTagCountHeader(&object.ObjectInfo)
+	r.setLockHeaders(&object.Lock)
 	r.setStorageClassHeader(&object.ObjectInfo)
 	r.setHeader("Accept-Ranges", "bytes")
 	r.setHeader("Content-Length", strconv.FormatInt(object.Length, 10))

@@ -57,6 +57,9 @@ func (h *handler) postObject(r *request) error {
 	if options.Condition, err = parseWriteCondition(upload.fields); err != nil {
 		return err
 	}
+	if options.Lock, err = r.parseContentLock(upload.fields, &contentDigests); err != nil {
+		return err
+	}
 	content := &boundedReader{
 		source: upload, minBytes: policy.MinBytes, maxBytes: min(policy.MaxBytes, client.MaxPartBytes),
 		shortCode: s3error.EntityTooSmall, longCode: s3error.EntityTooLarge,

@@ -17,6 +17,9 @@ func (h *handler) putObject(r *request) error {
 	if options.Condition, err = parseWriteCondition(r.Header); err != nil {
 		return err
 	}
+	if options.Lock, err = r.parseContentLock(r.Header, &content.digests); err != nil {
+		return err
+	}
 	if err := h.checkBucketBeforeContinue(r); err != nil {
 		return err
 	}

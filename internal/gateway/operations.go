@@ -33,11 +33,19 @@ var operations = []*operation{
 		"versionId"),
 	newOperation("GetObjectTagging", "GET /bucket/key?tagging", accessGetTags, (*handler).getObjectTagging, "versionId"),
 	newOperation("GetObjectAcl", "GET /bucket/key?acl", accessGetACL, (*handler).getACL, "versionId"),
+	newOperation("GetObjectRetention", "GET /bucket/key?retention", accessGetRetention, (*handler).getObjectRetention,
+		"versionId"),
+	newOperation("GetObjectLegalHold", "GET /bucket/key?legal-hold", accessGetLegalHold, (*handler).getObjectLegalHold,
+		"versionId"),
 	newOperation("GetObject", "GET /bucket/key", accessGet, (*handler).getObject, getObjectParameters...),
 	newOperation("HeadObject", "HEAD /bucket/key", accessGet, (*handler).getObject, getObjectParameters...),
 	newOperation("UploadPart", "PUT /bucket/key?uploadId", accessPut, (*handler).uploadPart, "partNumber"),
 	newOperation("PutObjectAcl", "PUT /bucket/key?acl", accessPutACL, (*handler).putACL, "versionId"),
 	newOperation("PutObjectTagging", "PUT /bucket/key?tagging", accessPutTags, (*handler).putObjectTagging, "versionId"),
+	newOperation("PutObjectRetention", "PUT /bucket/key?retention", accessPutRetention, (*handler).putObjectRetention,
+		"versionId"),
+	newOperation("PutObjectLegalHold", "PUT /bucket/key?legal-hold", accessPutLegalHold, (*handler).putObjectLegalHold,
+		"versionId"),
 	newOperation("PutObject", "PUT /bucket/key", accessPut, (*handler).putObject),
 	newOperation("AbortMultipartUpload", "DELETE /bucket/key?uploadId", accessAbort, (*handler).abortUpload),
 	newOperation("DeleteObjectTagging", "DELETE /bucket/key?tagging", accessDeleteTags, (*handler).deleteObjectTagging,
@@ -69,7 +77,7 @@ var operations = []*operation{
 	newOperation(
 		"GetBucketOwnershipControls", "GET /bucket?ownershipControls", accessRead, (*handler).getOwnershipControls),
 	newOperation("GetBucketEncryption", "GET /bucket?encryption", accessRead, (*handler).getBucketEncryption),
-	newAbsentConfiguration("GetObjectLockConfiguration", "object-lock", "ObjectLockConfigurationNotFoundError"),
+	newOperation("GetObjectLockConfiguration", "GET /bucket?object-lock", accessRead, (*handler).getBucketLock),
 	newAbsentConfiguration("GetBucketReplication", "replication", "ReplicationConfigurationNotFoundError"),
 	newAbsentConfiguration("GetBucketWebsite", "website", "NoSuchWebsiteConfiguration"),
 	newOperation("ListObjects", "GET /bucket", accessList, (*handler).listObjectsV1,
@@ -87,6 +95,7 @@ var operations = []*operation{
 		"PutPublicAccessBlock", "PUT /bucket?publicAccessBlock", accessAdminister, (*handler).putPublicAccessBlock),
 	newOperation("PutBucketPolicy", "PUT /bucket?policy", accessAdminister, (*handler).putBucketPolicy),
 	newOperation("PutBucketVersioning", "PUT /bucket?versioning", accessAdminister, (*handler).putBucketVersioning),
+	newOperation("PutObjectLockConfiguration", "PUT /bucket?object-lock", accessAdminister, (*handler).putBucketLock),
 	newOperation("CreateBucket", "PUT /bucket", accessConfigure, (*handler).createBucket),
 	newOperation("DeleteBucketCors", "DELETE /bucket?cors", accessConfigure, (*handler).deleteBucketCORS),
 	newOperation("DeleteBucketLifecycle", "DELETE /bucket?lifecycle", accessAdminister, (*handler).deleteBucketLifecycle),
@@ -160,7 +169,7 @@ func listMethods(target string) (methods []string) {
 	return methods
 }
 
-// rejectUnknownParameters keeps a request for another subresource, such as "PUT ?retention", from being executed as o.
+// rejectUnknownParameters keeps a request for another subresource, such as "PUT ?torrent", from being executed as o.
 func (o *operation) rejectUnknownParameters(r *request) error {
 	if r.Method == http.MethodOptions {
 		return nil

@@ -133,6 +133,7 @@ func newRequestRecord(r *request, object loggedObject) *requestRecord {
 	record.addString("key", object.key)
 	record.addString("requested_version_id", string(object.requestedVersionID))
 	record.addString("version_id", string(object.versionID))
+	record.addString("bypass_governance", joinHeader(r.Header, bypassHeader))
 	switch {
 	case r.isAuthenticated:
 		record.addString("access_key", r.accessKey.ID)

@@ -49,6 +49,7 @@ func (o *operation) rejectIgnoredHeaders(header http.Header) error {
 		emptyBodyDigest, isDigest := emptyBodyDigests[name]
 		switch {
 		case isRestriction && !slices.Contains(operationNames, o.name),
+			name == bucketLockHeader && o.name != "CreateBucket" && strings.EqualFold(joinHeader(header, name), "true"),
 			isDigest && !hasContent && joinHeader(header, name) != emptyBodyDigest:
 			return s3error.NotImplemented.Errorf("%s is not supported in %s", strings.ToLower(name), o.name)
 		case isRestriction && joinHeader(header, name) == "":
@@ -70,6 +71,7 @@ func (r *request) rejectFormHeaders() error {
 		for name, values := range fields {
 			name = http.CanonicalHeaderKey(name)
 			if isWriteRestriction(name, strings.Join(values, ",")) || name == taggingHeader ||
+				isLockHeader(name, strings.Join(values, ",")) ||
 				name == "X-Amz-Content-Sha256" && values[0] != sigv4.UnsignedPayload {
 				return s3error.NotImplemented.Errorf("%s is not supported outside the fields of a form", strings.ToLower(name))
 			}

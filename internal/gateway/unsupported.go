@@ -19,10 +19,8 @@ const (
 var supportedHeaders = func() map[string][]string {
 	headers := map[string][]string{
 		// See confirmPublicACL.
-		aclHeader:                          {"private", "bucket-owner-full-control", "bucket-owner-read", publicReadACL},
-		"X-Amz-Bucket-Object-Lock-Enabled": {"false", "False"},
-		"X-Amz-Object-Lock-Legal-Hold":     {"OFF"},
-		"X-Amz-Object-Ownership":           {bucketOwnerEnforced},
+		aclHeader:                {"private", "bucket-owner-full-control", "bucket-owner-read", publicReadACL},
+		"X-Amz-Object-Ownership": {bucketOwnerEnforced},
 		// Three replicas exceed what it asks for.
 		"X-Amz-Storage-Class": {standardStorageClass, "REDUCED_REDUNDANCY"},
 		encryptionHeader:      {encryptionAlgorithm},
@@ -35,10 +33,12 @@ var supportedHeaders = func() map[string][]string {
 		"Copy-Source", "Copy-Source-Range", "Copy-Source-If-Match", "Copy-Source-If-None-Match",
 		"Copy-Source-If-Modified-Since", "Copy-Source-If-Unmodified-Since", "Metadata-Directive", "Tagging",
 		"Tagging-Directive",
+		"Bucket-Object-Lock-Enabled", "Bypass-Governance-Retention", "Object-Lock-Legal-Hold", "Object-Lock-Mode",
+		"Object-Lock-Retain-Until-Date",
 		// These have no effect: objects have no annotations to copy, and requests are not billed.
 		"Object-Annotation-Directive", "Request-Payer", "Api-Version", "Cf-Id", "Checksum-Mode", "User-Agent",
-		// No object is locked, and the cluster's one owner has no account ID to compare.
-		"Bypass-Governance-Retention", "Expected-Bucket-Owner", "Source-Expected-Bucket-Owner",
+		// The cluster's one owner has no account ID to compare.
+		"Expected-Bucket-Owner", "Source-Expected-Bucket-Owner",
 		// No policy can deny access.
 		"Confirm-Remove-Self-Bucket-Access",
 	} {

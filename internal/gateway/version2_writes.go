@@ -84,6 +84,7 @@ func (h *handler) rewriteEqualObject(
 		}
 		return checksum, err
 	}}
+	copyOptions.Lock = options.Lock
 	// Copy limits its attempts, and each concurrent repetition of the upload can fail one of them.
 	for startTime := time.Now(); ; attemptCount = 0 {
 		expected.Reset()

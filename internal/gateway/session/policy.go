@@ -25,6 +25,8 @@ var actionsByName = map[string]Actions{
 	"s3:abortmultipartupload": AbortMultipartUpload, "s3:listmultipartuploadparts": ListMultipartUploadParts,
 	"s3:listbucket": ListBucket, "s3:listbucketversions": ListBucketVersions,
 	"s3:listbucketmultipartuploads": ListBucketMultipartUploads, "s3:getbucketlocation": GetBucketLocation,
+	"s3:getobjectretention": GetObjectRetention, "s3:getobjectlegalhold": GetObjectLegalHold,
+	"s3:putobjectretention": PutObjectRetention, "s3:putobjectlegalhold": PutObjectLegalHold,
 	// GetObjectAttributes needs s3:GetObject, and these names add nothing to that.
 	"s3:getobjectattributes": 0, "s3:getobjectversionattributes": 0,
 }

@@ -33,6 +33,10 @@ const (
 	ListBucketVersions
 	ListBucketMultipartUploads
 	GetBucketLocation
+	GetObjectRetention
+	GetObjectLegalHold
+	PutObjectRetention
+	PutObjectLegalHold
 
 	listingActions = ListBucket | ListBucketVersions | ListBucketMultipartUploads
 )

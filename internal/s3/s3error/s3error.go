@@ -38,6 +38,7 @@ var (
 	InvalidPolicyDocument             = Code{"InvalidPolicyDocument", http.StatusBadRequest}
 	InvalidRange                      = Code{"InvalidRange", http.StatusRequestedRangeNotSatisfiable}
 	InvalidRequest                    = Code{"InvalidRequest", http.StatusBadRequest}
+	InvalidRetentionPeriod            = Code{"InvalidRetentionPeriod", http.StatusBadRequest}
 	InvalidTag                        = Code{"InvalidTag", http.StatusBadRequest}
 	InvalidToken                      = Code{"InvalidToken", http.StatusBadRequest}
 	InvalidURI                        = Code{"InvalidURI", http.StatusBadRequest}
@@ -61,9 +62,11 @@ var (
 	NoSuchOwnershipControls           = Code{"OwnershipControlsNotFoundError", http.StatusNotFound}
 	NoSuchPublicAccessBlock           = Code{"NoSuchPublicAccessBlockConfiguration", http.StatusNotFound}
 	NoSuchTagSet                      = Code{"NoSuchTagSet", http.StatusNotFound}
+	NoSuchObjectLockConfiguration     = Code{"NoSuchObjectLockConfiguration", http.StatusNotFound}
 	NoSuchUpload                      = Code{"NoSuchUpload", http.StatusNotFound}
 	NoSuchVersion                     = Code{"NoSuchVersion", http.StatusNotFound}
 	NotImplemented                    = Code{"NotImplemented", http.StatusNotImplemented}
+	ObjectLockConfigurationNotFound   = Code{"ObjectLockConfigurationNotFoundError", http.StatusNotFound}
 	PackedPolicyTooLarge              = Code{"PackedPolicyTooLarge", http.StatusBadRequest}
 	PreconditionFailed                = Code{"PreconditionFailed", http.StatusPreconditionFailed}
 	RequestTimeout                    = Code{"RequestTimeout", http.StatusBadRequest}
