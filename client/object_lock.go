@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io/fs"
+	"strings"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -24,6 +25,16 @@ const (
 // String returns "none", "governance" or "compliance".
 func (m RetentionMode) String() string {
 	return protocol.RetentionMode(m).FormatName()
+}
+
+// ParseRetentionMode takes "governance" or "compliance". It ignores letter case and surrounding spaces.
+func ParseRetentionMode(text string) (RetentionMode, error) {
+	for _, mode := range []RetentionMode{RetentionGovernance, RetentionCompliance} {
+		if strings.EqualFold(strings.TrimSpace(text), mode.String()) {
+			return mode, nil
+		}
+	}
+	return RetentionNone, newErrorf(ErrInvalidArgument, "retention mode is %q, expected governance or compliance", text)
 }
 
 // Retention keeps a version from being removed before a date. The zero value is no retention.

@@ -42,6 +42,6 @@ func newBucketCommand() *cobra.Command {
 		RunE:    changeBucket((*client.Client).DeleteBucket, "Removed bucket %s"),
 	}, newBucketPolicyCommand(cluster, output), newBucketUsageCommand(cluster, output),
 		newBucketVersioningCommand(cluster, output), newBucketLifecycleCommand(cluster, output),
-		newBucketFeedCommand(cluster, output))
+		newBucketLockCommand(cluster, output), newBucketFeedCommand(cluster, output))
 	return command
 }

@@ -65,6 +65,7 @@ versioning keeps it as a version. Otherwise the mirror lists the conflicts and e
 		"S3 `URL` of the destination, with AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION")
 	flags.StringVar(&config.StatePath, "state-file", "", "`file` that stores the position between runs (required)")
 	flags.BoolVar(&config.SkipsDeletes, "skip-deletes", false, "keep the objects that the source deletes")
+	flags.BoolVar(&config.SkipsLocks, "skip-locks", false, "accept a source with Object Lock, whose locks are not copied")
 	flags.BoolVar(&config.Resyncs, "resync", false, "ignore the state file, and compare all keys")
 	flags.BoolVar(&config.DiscardsConflicts, "discard-conflicts", false,
 		"overwrite or delete the conflicts in a destination without versioning")

@@ -42,12 +42,13 @@ type objectResult struct {
 	ETag      string           `json:"etag"`
 	Modified  time.Time        `json:"modified"`
 	VersionID client.VersionID `json:"version_id,omitempty"`
+	Lock      lockResult       `json:"lock,omitzero"`
 }
 
 func newObjectResult(bucket string, info client.ObjectInfo) objectResult {
 	return objectResult{
 		Bucket: bucket, Key: info.Key, Size: info.Size, ETag: info.ETag, Modified: info.Modified.UTC(),
-		VersionID: info.VersionID,
+		VersionID: info.VersionID, Lock: newLockResult(info.Lock),
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/console"
+	"github.com/zalvora/zalstore/cmd/zalstore/internal/setting"
 	"github.com/zalvora/zalstore/internal/admin/transfer"
 )
 
@@ -38,11 +39,17 @@ the file's name is appended to it. Success means that 3 copies are on disk.`,
 		options.Tags, err = addTag(options.Tags, text)
 		return err
 	})
+	flags.BoolVar(&options.Lock.HasLegalHold, "legal-hold", false, "place a legal hold of Object Lock on the version")
+	setting.IgnoreVariables(flags, "legal-hold")
+	getRetention := addRetentionFlags(command)
 	addIfMatchFlag(command, &options.Condition)
 	command.MarkFlagsMutuallyExclusive("if-absent", "if-match")
 	command.RunE = cluster.withStore(func(ctx context.Context, store *client.Client, arguments []string) error {
 		bucket, key, err := parseObjectPath(completeObjectPath(arguments[1], arguments[0]))
 		if err != nil {
+			return err
+		}
+		if options.Lock.Retention, err = getRetention(); err != nil {
 			return err
 		}
 		file := os.Stdin

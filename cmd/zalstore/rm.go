@@ -25,7 +25,8 @@ func newRemoveCommand() *cobra.Command {
 it names a directory of other keys, which needs --recursive.
 
 In a bucket with versioning, this adds delete markers, which 'zalstore undelete'
-removes. --version-id and --all-versions delete permanently.`,
+removes. --version-id and --all-versions delete permanently, except for
+the versions that Object Lock protects.`,
 		Example: `  zalstore rm photos/2026/cat.jpg
   zalstore rm --recursive photos/2026/
   zalstore rm --recursive --all-versions photos/users/42/`,
@@ -40,6 +41,7 @@ removes. --version-id and --all-versions delete permanently.`,
 	addVersionIDFlag(command, &options.VersionID, "permanently delete this version or delete marker")
 	deletesAllVersions := command.Flags().Bool("all-versions", false,
 		"permanently delete every version and delete marker, after a preview")
+	addBypassFlag(command, &options.BypassGovernance)
 	command.MarkFlagsMutuallyExclusive("version-id", "recursive")
 	command.MarkFlagsMutuallyExclusive("all-versions", "version-id")
 	command.MarkFlagsMutuallyExclusive("all-versions", "if-match")
@@ -48,7 +50,8 @@ removes. --version-id and --all-versions delete permanently.`,
 		case err != nil:
 			return err
 		case *deletesAllVersions:
-			return deleteAllVersions(ctx, store, bucket, key, *isRecursive, confirmation, output)
+			selection := client.DeleteAllVersionsOptions{Recursive: *isRecursive, BypassGovernance: options.BypassGovernance}
+			return deleteAllVersions(ctx, store, bucket, key, selection, confirmation, output)
 		case *isRecursive:
 			return deletePrefix(ctx, store, bucket, key, confirmation, output)
 		case options.VersionID != "":

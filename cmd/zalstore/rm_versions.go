@@ -37,10 +37,11 @@ func deleteVersion(
 }
 
 func deleteAllVersions(
-	ctx context.Context, store *client.Client, bucket, key string, isRecursive bool,
+	ctx context.Context, store *client.Client, bucket, key string, options client.DeleteAllVersionsOptions,
 	confirmation *console.Confirmation, output *console.Printer,
 ) error {
-	options := client.DeleteAllVersionsOptions{Recursive: isRecursive, DryRun: true}
+	isRecursive, lockedCount := options.Recursive, 0
+	options.DryRun, options.OnLocked = true, func(client.ObjectInfo) { lockedCount++ }
 	options.OnProgress = func(count int) { console.Progress.ShowMessage(fmt.Sprintf("found %d versions", count)) }
 	plan, err := store.DeleteAllVersions(ctx, bucket, key, &options)
 	if err != nil {
@@ -50,7 +51,7 @@ func deleteAllVersions(
 	if !isRecursive {
 		field, selection = "key", formatObjectPath(bucket, key)
 	}
-	if !isRecursive && plan == (client.VersionCounts{}) {
+	if !isRecursive && plan == (client.VersionCounts{}) && lockedCount == 0 {
 		// A success would pass for the erasure of a directory.
 		return fmt.Errorf("%w: %s has no versions, so nothing was deleted; --recursive selects a prefix",
 			client.ErrKeyNotFound, selection)
@@ -62,10 +63,23 @@ func deleteAllVersions(
 		}
 	}
 	preview := fmt.Sprintf("This permanently deletes %s: the whole history of %s.", formatVersionCounts(plan), selection)
-	if err := confirmation.ConfirmPreview(ctx, newResult(plan), preview); err != nil {
+	planResult := newResult(plan)
+	if lockedCount > 0 {
+		planResult["locked_count"] = lockedCount
+		preview = fmt.Sprintf("This permanently deletes %s of %s.\nObject Lock protects %s. "+
+			"Those remain, and so does the latest version of their keys.",
+			formatVersionCounts(plan), selection, english.Plural(lockedCount, "other version", ""))
+	}
+	if err := confirmation.ConfirmPreview(ctx, planResult, preview); err != nil {
 		return err
 	}
 	options.DryRun = false
+	options.OnLocked = func(version client.ObjectInfo) {
+		result := map[string]any{"locked": newObjectResult(bucket, version)}
+		// The command fails in any case.
+		_ = output.PrintLine(result, "Kept version %s of %s, which has %s",
+			version.VersionID, formatObjectPath(bucket, version.Key), formatLock(version.Lock))
+	}
 	options.OnProgress = func(count int) {
 		console.Progress.ShowMessage(fmt.Sprintf("deleting version %d of %d", count, plan.ObjectCount+plan.DeleteMarkerCount))
 	}

@@ -34,7 +34,7 @@ ZALSTORE_DATA_DIR. The exceptions are --yes, --recursive, --resync,
 		root, "Nodes:", newDevCommand(), newInitCommand(), newCoordinatorCommand(), newVolumeCommand(), newGatewayCommand())
 	addCommandGroup(root, "Objects:", newPutCommand(), newGetCommand(), newRemoveCommand(), newUndeleteCommand(),
 		newListCommand(),
-		newTagCommand(), newBucketCommand(),
+		newTagCommand(), newLockCommand(), newBucketCommand(),
 		newWatchCommand(), newMirrorCommand())
 	addCommandGroup(root, "Credentials:", newKeyCommand(), newPasswordCommand(), newSecretCommand())
 	addCommandGroup(root, "Operations:", newStatusCommand(), newStatCommand(), newFsckCommand(),

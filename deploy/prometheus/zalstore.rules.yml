@@ -152,6 +152,13 @@ groups:
         annotations:
           summary: Lifecycle rules are suspended after a restore or rollback, so nothing expires in their buckets.
           action: Repeat the lost changes of rules and tags, then run 'zalstore bucket lifecycle resume'.
+      - alert: ZalstoreRemovalsSuspended
+        expr: max by (cell) (zalstore_removals_suspended) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: No version can be removed in buckets with Object Lock, because a restore or rollback may have lost locks.
+          action: Set the lost legal holds and retentions again, then run 'zalstore bucket lock resume'.
       - alert: ZalstoreVolumeFilesUnlinked
         expr: zalstore_volume_unlinked_files == 1
         for: 0m

@@ -47,6 +47,8 @@ func (c *coordinator) registerMetrics() {
 	addGauge("zalstore_failure_domains_writable", "Failure domains that have a writable volume.", c.countWritableDomains)
 	addGauge("zalstore_lifecycles_suspended", "Buckets whose lifecycle rules are suspended, as after a restore.",
 		c.store.CountSuspendedLifecycles)
+	addGauge("zalstore_removals_suspended", "Buckets with Object Lock whose removals are suspended, as after a restore.",
+		func() uint64 { return uint64(len(c.store.ListSuspendedRemovals())) })
 	addGauge("zalstore_raft_voters", "Coordinators that vote.", c.countVoters)
 	addGauge("zalstore_volumes_retaining", "Live volumes that free none of their replicas from before a restore.",
 		c.countRetainingVolumes)

@@ -292,6 +292,12 @@ func (r *ObjectReport) WriteText(table io.Writer) {
 	if r.VersionID != "" {
 		fmt.Fprintf(table, "Version\t%s\n", r.formatVersion())
 	}
+	if lock := r.entry.Object.GetLock(); lock.GetMode().HasRetention() {
+		fmt.Fprintf(table, "Retention\t%s until %s\n", lock.Mode.FormatName(), protocol.FormatDate(lock.RetainUntilUnixMs))
+	}
+	if r.entry.Object.GetLock().GetHasLegalHold() {
+		fmt.Fprintln(table, "Legal hold\ton")
+	}
 	for _, name := range slices.Sorted(maps.Keys(r.Headers)) {
 		fmt.Fprintf(table, "Header\t%q\n", name+": "+r.Headers[name])
 	}

@@ -109,6 +109,7 @@ var cellChecks = []Check{
 	{SeverityWarning, describePausedConversion, "ZalstoreConversionStalled", "Objects are not converted"},
 	{SeverityWarning, describeFailedConversion, "ZalstoreConversionStalled", "Objects are not converted"},
 	{SeverityWarning, describeSuspendedLifecycles, "ZalstoreLifecyclesSuspended", "Lifecycle rules are suspended"},
+	{SeverityWarning, describeSuspendedRemovals, "ZalstoreRemovalsSuspended", "Removals are suspended"},
 	{SeverityWarning, describeWaitingLifecycles, "ZalstoreNodeDown", "Cold start"},
 }
 

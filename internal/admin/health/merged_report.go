@@ -64,6 +64,8 @@ func (r *Report) addCell(cell *CellReport, report *Report) {
 	r.Gateways = append(r.Gateways, report.Gateways...)
 	r.SuspendedLifecycles = slices.Compact(slices.Sorted(slices.Values(
 		append(r.SuspendedLifecycles, report.SuspendedLifecycles...))))
+	r.SuspendedRemovals = slices.Compact(slices.Sorted(slices.Values(
+		append(r.SuspendedRemovals, report.SuspendedRemovals...))))
 	r.UncheckedVolumes = append(r.UncheckedVolumes, report.UncheckedVolumes...)
 	r.AcceptsPuts, r.PutRefusal = r.AcceptsPuts && report.AcceptsPuts, cmp.Or(r.PutRefusal, report.PutRefusal)
 	r.LookupError = cmp.Or(r.LookupError, report.LookupError)

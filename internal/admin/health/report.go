@@ -36,6 +36,8 @@ type Report struct {
 	HasBackup        bool  `json:"has_backup"`
 	// SuspendedLifecycles names the buckets whose lifecycle rules are suspended.
 	SuspendedLifecycles []string `json:"suspended_lifecycles,omitempty"`
+	// SuspendedRemovals names the buckets with Object Lock in which no version can be removed.
+	SuspendedRemovals []string `json:"suspended_removals,omitempty"`
 	// UncheckedVolumes names the volumes for which the lifecycle rules wait after a start of all coordinators.
 	UncheckedVolumes []string `json:"unchecked_volumes,omitempty"`
 	// PutRefusal is set if AcceptsPuts is false for lack of space or of a raise, a maintenance, or the clocks.
@@ -210,6 +212,7 @@ func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) 
 		Encryption:           NewEncryptionReport(status.Encryption),
 		Stripes:              newStripesReport(status.Stripes),
 		SuspendedLifecycles:  status.SuspendedLifecycles,
+		SuspendedRemovals:    status.SuspendedRemovals,
 		UncheckedVolumes:     status.UncheckedVolumes,
 		Repair: RepairReport{
 			UnderReplicatedCount:     repair.GetUnderReplicatedCount(),

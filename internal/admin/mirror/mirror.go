@@ -45,6 +45,8 @@ type Config struct {
 	// Concurrency is the number of keys that are copied at a time.
 	Concurrency  int
 	SkipsDeletes bool
+	// SkipsLocks accepts a source with Object Lock. No lock is ever copied.
+	SkipsLocks bool
 	// Resyncs discards the state, and accepts a destination that has objects.
 	Resyncs bool
 	// DiscardsConflicts lets a listing overwrite and delete what only a destination without versioning has.

@@ -155,6 +155,9 @@ func (f *stateFile) markResync() (unmark func() error, err error) {
 func selectState(ctx context.Context, config Config, file *stateFile, saved *state) (*state, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
+	if err := checkSourceLock(ctx, config); err != nil {
+		return nil, err
+	}
 	fresh, err := newState(ctx, config)
 	// Coordinators remember a limited number of readers, so a run that resumes must not add one.
 	if err == nil && (saved == nil || config.Resyncs) {

@@ -98,6 +98,9 @@ func (m *mergedSettings) addCell(c *cell, other settings) error {
 			m.deletedBuckets[c.number] = append(m.deletedBuckets[c.number], own.Name)
 		case !exists:
 			m.keepBucket(own.Name, other)
+		case own.Lock != nil && newest.Lock == nil: // The rows of c may have locks (R34).
+			newest.Lock, newest.Versioning = own.Lock, own.Versioning
+			m.values[key], _ = newest.MarshalVT() // The generated encoders do not fail.
 		case newest.Versioning == protocol.Versioning_VERSIONING_UNSET ||
 			hasDiverged && own.Versioning == protocol.Versioning_VERSIONING_ENABLED:
 			newest.Versioning = own.Versioning

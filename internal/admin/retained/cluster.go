@@ -60,6 +60,7 @@ func (c Cluster) inspectVersion(ctx context.Context, name objectName, versionID 
 type layout struct {
 	isMultipart bool
 	headers     map[string]string
+	lock        client.ObjectLock
 	// parts has one element unless isMultipart.
 	parts []client.Part
 }
@@ -95,12 +96,12 @@ func (c Cluster) writeObject(
 ) error {
 	if !l.isMultipart {
 		_, err := c.Store.Put(ctx, name.bucket, name.key, content, &client.PutOptions{
-			Size: l.parts[0].Size, ExpectedMD5: getMD5(l.parts[0]), Headers: l.headers, Condition: condition,
+			Size: l.parts[0].Size, ExpectedMD5: getMD5(l.parts[0]), Headers: l.headers, Condition: condition, Lock: l.lock,
 			Verify: func() (client.Checksum, error) { return client.Checksum{}, beforeCommit() },
 		})
 		return err
 	}
-	options := &client.UploadOptions{Headers: l.headers, Condition: condition}
+	options := &client.UploadOptions{Headers: l.headers, Condition: condition, Lock: l.lock}
 	upload, err := c.Store.CreateUpload(ctx, name.bucket, name.key, options)
 	if err != nil {
 		return err

@@ -46,8 +46,8 @@ func NewReinstatement(entries []Entry) (*Reinstatement, error) {
 		case other.ETag != entry.ETag:
 			return nil, fmt.Errorf("%v is listed with the ETags %s and %s; keep the version that it should have",
 				name, other.ETag, entry.ETag)
-		case !maps.Equal(other.Headers, entry.Headers):
-			return nil, fmt.Errorf("%v is listed with different headers; keep the version that it should have", name)
+		case !maps.Equal(other.Headers, entry.Headers) || other.Lock != entry.Lock:
+			return nil, fmt.Errorf("%v is listed with different headers or locks; keep the version that it should have", name)
 		default:
 			continue
 		}
@@ -235,6 +235,7 @@ func (c Cluster) copyObject(ctx context.Context, source, marker objectName, entr
 		return fmt.Errorf("%w: %v has %s, expected %s", errWrongETag, source, object.ETag, entry.ETag)
 	}
 	l := getLayout(object)
+	l.lock = entry.Lock.ObjectLock
 	var checkHeaders func() error
 	if l.headers, checkHeaders, err = c.selectHeaders(ctx, entry, l.headers); err != nil {
 		return err
