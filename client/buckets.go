@@ -38,6 +38,8 @@ type BucketInfo struct {
 // BucketOptions holds the settings with which a bucket is created. They need cluster version 3.
 type BucketOptions struct {
 	Tags map[string]string
+	// EnablesLock enables Object Lock and versioning, which cannot be undone.
+	EnablesLock bool
 }
 
 // CreateBucket creates an empty bucket, or fails with [ErrBucketExists]. The name follows S3's rules.
@@ -59,9 +61,13 @@ func (c *Client) CreateBucketWithOptions(ctx context.Context, bucket string, opt
 			return err
 		}
 	}
-	return c.mutateBucket(ctx, bucket, appendTagIdentity(identity{"CreateBucket"}, tags),
+	fields := appendTagIdentity(identity{"CreateBucket"}, tags)
+	if options.EnablesLock {
+		fields = append(fields, "EnablesLock")
+	}
+	return c.mutateBucket(ctx, bucket, fields,
 		&protocol.Mutation{Operation: &protocol.Mutation_CreateBucket{
-			CreateBucket: &protocol.CreateBucket{Bucket: bucket, Tags: tags},
+			CreateBucket: &protocol.CreateBucket{Bucket: bucket, Tags: tags, EnablesLock: options.EnablesLock},
 		}})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/console"
+	"github.com/zalvora/zalstore/cmd/zalstore/internal/setting"
 )
 
 func newBucketCommand() *cobra.Command {
@@ -21,12 +22,18 @@ func newBucketCommand() *cobra.Command {
 			return output.PrintLine(map[string]string{"bucket": bucket}, resultFormat, bucket)
 		})
 	}
-	command.AddCommand(&cobra.Command{
+	var options client.BucketOptions
+	create := &cobra.Command{
 		Use:   "create BUCKET",
 		Short: "Create a bucket",
 		Args:  expectArguments(1, 1),
-		RunE:  changeBucket((*client.Client).CreateBucket, "Created bucket %s"),
-	}, &cobra.Command{
+		RunE: changeBucket(func(store *client.Client, ctx context.Context, bucket string) error {
+			return store.CreateBucketWithOptions(ctx, bucket, options)
+		}, "Created bucket %s"),
+	}
+	create.Flags().BoolVar(&options.EnablesLock, "object-lock", false, "enable Object Lock and versioning, for good")
+	setting.IgnoreVariables(create.Flags(), "object-lock")
+	command.AddCommand(create, &cobra.Command{
 		Use:     "list",
 		Aliases: []string{"ls"},
 		Short:   "List the buckets",

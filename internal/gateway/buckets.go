@@ -49,9 +49,12 @@ func (h *handler) createBucket(r *request) error {
 	if options.Tags, err = collectTags(configuration.Tags.Tags); err != nil {
 		return err
 	}
+	if options.EnablesLock, err = r.parseBucketLockHeader(); err != nil {
+		return err
+	}
 	// S3 refuses to create a bucket of the caller's again in every region but its first. A success would also claim that
 	// the options took effect.
-	acceptsExisting := h.region == DefaultRegion && len(options.Tags) == 0
+	acceptsExisting := h.region == DefaultRegion && len(options.Tags) == 0 && !options.EnablesLock
 	err = h.client.CreateBucketWithOptions(r.ctx, r.bucket, options)
 	if err != nil && (!errors.Is(err, client.ErrBucketExists) || !acceptsExisting) {
 		return err

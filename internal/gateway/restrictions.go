@@ -62,7 +62,7 @@ func (o *operation) rejectIgnoredHeaders(header http.Header) error {
 // isWriteRestriction reports whether the header or form field with canonicalName can be the reason to refuse a write.
 func isWriteRestriction(canonicalName, value string) bool {
 	return enforcingOperations[canonicalName] != nil || emptyBodyDigests[canonicalName] != "" ||
-		canonicalName == "X-Amz-Trailer" || !isSupportedInWrite(canonicalName, value)
+		canonicalName == "X-Amz-Trailer" || isLockHeader(canonicalName, value) || !isSupportedInWrite(canonicalName, value)
 }
 
 // rejectFormHeaders refuses a form whose request has a restriction outside the fields, which alone take effect.
@@ -71,7 +71,6 @@ func (r *request) rejectFormHeaders() error {
 		for name, values := range fields {
 			name = http.CanonicalHeaderKey(name)
 			if isWriteRestriction(name, strings.Join(values, ",")) || name == taggingHeader ||
-				isLockHeader(name, strings.Join(values, ",")) ||
 				name == "X-Amz-Content-Sha256" && values[0] != sigv4.UnsignedPayload {
 				return s3error.NotImplemented.Errorf("%s is not supported outside the fields of a form", strings.ToLower(name))
 			}

@@ -46,12 +46,12 @@ func (s *s3Suite) TestOnlyThePrivateACLIsReadAndSet() {
 
 func (s *s3Suite) TestAbsentConfigurationsHaveTheirOwnErrors() {
 	for target, expected := range map[string]string{
-		"?website":     "NoSuchWebsiteConfiguration",
-		"?object-lock": "ObjectLockConfigurationNotFoundError", "?replication": "ReplicationConfigurationNotFoundError",
+		"?website": "NoSuchWebsiteConfiguration", "?replication": "ReplicationConfigurationNotFoundError",
 	} {
 		s.requireFailure("404 "+expected, s.sendSigned(http.MethodGet, target, "", nil))
 		s.requireFailure("501 NotImplemented", s.sendSigned(http.MethodPut, target, "", nil))
 	}
+	s.requireFailure("404 ObjectLockConfigurationNotFoundError", s.sendSigned(http.MethodGet, "?object-lock", "", nil))
 	s.bucket = "absent"
 	s.requireFailure("404 NoSuchBucket", s.sendSigned(http.MethodGet, "?policy", "", nil))
 }

@@ -31,12 +31,15 @@ func (s *s3Suite) TestGrantAllowsOnlyItsActions() {
 		{"PUT", "?lifecycle", "", client.ActionAdminister}, {"DELETE", "?lifecycle", "", client.ActionAdminister},
 		{"PUT", "?policy", "{}", client.ActionAdminister}, {"DELETE", "?policy", "", client.ActionAdminister},
 		{"PUT", "?versioning", "", client.ActionAdminister}, {"DELETE", "?cors", "", client.ActionConfigure},
+		{"PUT", "?object-lock", "", client.ActionAdminister}, {"GET", "?object-lock", "", anyAction},
+		{"PUT", "key?retention", "", client.ActionLock}, {"PUT", "key?legal-hold", "", client.ActionLock},
+		{"GET", "key?retention", "", client.ActionGet}, {"GET", "key?legal-hold", "", client.ActionGet},
 		{"PUT", "?publicAccessBlock", "", client.ActionAdminister}, {"PUT", "?tagging", "", client.ActionConfigure},
 		{"DELETE", "?publicAccessBlock", "", client.ActionAdminister}, {"PUT", "?encryption", "", client.ActionConfigure},
 	}
 	s.putObject("key", []byte("content"))
 	for _, name := range []string{"get", "list", "put", "delete", "configure", "delete-version", "administer",
-		"Get, put"} {
+		"lock", "bypass-governance", "Get, put"} {
 		var key struct {
 			ID     string   `json:"access_key_id"`
 			Secret string   `json:"secret_access_key"`

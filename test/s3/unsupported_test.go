@@ -14,9 +14,7 @@ func (s *s3Suite) TestUnsupportedSubresourcesChangeNothing() {
 
 	s.putObject("key", []byte("original"))
 	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
-		for _, target := range []string{
-			"key?retention", "key?legal-hold", "key?restore", "key?renameObject",
-		} {
+		for _, target := range []string{"key?torrent", "key?restore", "key?renameObject"} {
 			s.requireFailure("501 NotImplemented", s.sendSigned(method, target, "", nil), method, target)
 		}
 	}
@@ -30,7 +28,7 @@ func (s *s3Suite) TestUnsupportedHeadersChangeNothing() {
 	for name, value := range (headers{
 		"X-Amz-Acl": "public-read", "X-Amz-Grant-Read": "id=1", "X-Amz-Storage-Class": "GLACIER",
 		"X-Amz-Server-Side-Encryption": "aws:kms", "X-Amz-Server-Side-Encryption-Customer-Algorithm": "AES256",
-		"X-Amz-Object-Lock-Mode": "COMPLIANCE", "X-Amz-Object-Lock-Legal-Hold": "ON",
+		"X-Amz-Object-Lock-Event-Hold":     "ON",
 		"X-Amz-Bucket-Object-Lock-Enabled": "true",
 		"X-Amz-Website-Redirect-Location":  "/a", "X-Amz-Write-Offset-Bytes": "8", "X-Amz-If-Match-Size": "1",
 		"Content-Range": "bytes 8-14/15", "If-Unmodified-Since": "Sat, 01 Jan 2000 00:00:00 GMT",

@@ -10,6 +10,7 @@ tests:
       - {series: zalstore_failure_domains_writable, values: 3+0x150}
       - {series: zalstore_volumes_retaining, values: 0+0x150}
       - {series: zalstore_lifecycles_suspended, values: 0+0x150}
+      - {series: zalstore_removals_suspended, values: 0+0x150}
       - {series: zalstore_conversion_stalled, values: 0+0x150}
       - {series: zalstore_client_inconsistent_stripes_total, values: 0+0x150}
       - {series: zalstore_gateway_certificate_expiry_timestamp_seconds, values: 0+0x150}
@@ -92,6 +93,7 @@ tests:
       - {series: zalstore_failure_domains_writable, values: 2+0x150}
       - {series: zalstore_volumes_retaining, values: 1+0x150}
       - {series: zalstore_lifecycles_suspended, values: 1+0x150}
+      - {series: zalstore_removals_suspended, values: 1+0x150}
       - {series: zalstore_conversion_stalled, values: 1+0x150}
       - {series: zalstore_client_inconsistent_stripes_total, values: 0+1x150}
       - {series: zalstore_gateway_certificate_expiry_timestamp_seconds, values: 86400+0x150}
@@ -164,6 +166,7 @@ tests:
           - {labels: '{alertname="ZalstoreTooFewFailureDomains"}', value: 1}
           - {labels: '{alertname="ZalstoreReplicasRetained"}', value: 1}
           - {labels: '{alertname="ZalstoreLifecyclesSuspended"}', value: 1}
+          - {labels: '{alertname="ZalstoreRemovalsSuspended"}', value: 1}
           - {labels: '{alertname="ZalstoreConversionStalled"}', value: 1}
           - {labels: '{alertname="ZalstoreStripeInconsistent"}', value: 1}
           - {labels: '{alertname="ZalstoreCertificateExpiring"}', value: 1}
