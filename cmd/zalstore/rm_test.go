@@ -141,7 +141,8 @@ func TestAbandonedPutDoesNotUndoRemovalOfAPrefix(t *testing.T) {
 	for _, deletesAllVersions := range []bool{false, true} {
 		runWithRemovalFixture(t, protocol.SupportedClusterVersion, func(t *testing.T, f *removalFixture) {
 			if f.abandonPut("album/cat"); deletesAllVersions {
-				require.NoError(t, deleteAllVersions(t.Context(), f.store, "photos", "album/", true, f.confirmation, f.output))
+				options := client.DeleteAllVersionsOptions{Recursive: true}
+				require.NoError(t, deleteAllVersions(t.Context(), f.store, "photos", "album/", options, f.confirmation, f.output))
 			} else {
 				require.NoError(t, deletePrefix(t.Context(), f.store, "photos", "album/", f.confirmation, f.output))
 			}

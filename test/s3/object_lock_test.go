@@ -105,11 +105,12 @@ func (s *s3Suite) putSource(key string) string {
 
 func (s *s3Suite) TestDefaultRetentionAppliesToLaterVersionsOfAnExistingBucket() {
 	s.putObject("old", []byte("content"))
-	input := &s3.PutObjectLockConfigurationInput{Bucket: &s.bucket, ObjectLockConfiguration: &types.ObjectLockConfiguration{
+	input := &s3.PutObjectLockConfigurationInput{Bucket: &s.bucket}
+	input.ObjectLockConfiguration = &types.ObjectLockConfiguration{
 		ObjectLockEnabled: types.ObjectLockEnabledEnabled, Rule: &types.ObjectLockRule{
 			DefaultRetention: &types.DefaultRetention{Mode: types.ObjectLockRetentionModeGovernance, Years: new(int32(2))},
 		},
-	}}
+	}
 	_, err := s.sdk.PutObjectLockConfiguration(s.ctx, input)
 	s.requireErrorCode("InvalidBucketState", err)
 	s.requireErrorCode("InvalidRequest", s.putLegalHold(s.sdk, "old", types.ObjectLockLegalHoldStatusOn))
@@ -156,10 +157,11 @@ func (s *s3Suite) TestRetentionWeakensOnlyWithTheHeaderAndTheAction() {
 	s.requireErrorCode("AccessDenied", s.putRetention("4/a", compliance, retainUntil, false))
 	s.requireFailure("403 AccessDenied", s.sendSigned(http.MethodPut, "4/a?retention", "<Retention/>", nil))
 
-	limited := s.createAccessKey(client.Grant{Bucket: s.bucket, Actions: client.AllActions &^ client.ActionBypassGovernance})
+	actions := client.AllActions &^ client.ActionBypassGovernance
+	limited, parent := s.createAccessKey(client.Grant{Bucket: s.bucket, Actions: actions}), s.createUnrestrictedKey()
 	for _, caller := range []aws.Credentials{
 		{AccessKeyID: limited.ID, SecretAccessKey: limited.Secret},
-		s.assumeRole(s.createUnrestrictedKey(), nil), s.assumeRole(s.createUnrestrictedKey(), s.formatSessionPolicy(`"s3:*"`)),
+		s.assumeRole(parent, nil), s.assumeRole(parent, s.formatSessionPolicy(`"s3:*"`)),
 	} {
 		sdk := s.newSessionClient(caller)
 		s.ErrorContains(s.deleteWithBypass(sdk, "4/a", id), "lack the action bypass-governance")

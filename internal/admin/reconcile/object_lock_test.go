@@ -95,7 +95,8 @@ func TestRestoreSuspendsRemovalsInEveryCell(t *testing.T) {
 		require.NoError(t, f.moveSlots(ctx, 0, 1))
 		require.NoError(t, f.store.SetVersioning(ctx, bucket, client.VersioningEnabled))
 		versions := []client.ObjectInfo{
-			f.putLocked(findKey("a", false), "x", client.ObjectLock{}), f.putLocked(findKey("a", true), "x", client.ObjectLock{}),
+			f.putLocked(findKey("a", false), "x", client.ObjectLock{}),
+			f.putLocked(findKey("a", true), "x", client.ObjectLock{}),
 		}
 		path := f.createBackup(1) // It precedes both the setting and the hold.
 		f.enableLock(client.DefaultRetention{})
@@ -106,7 +107,8 @@ func TestRestoreSuspendsRemovalsInEveryCell(t *testing.T) {
 		f.restoreBackup(1, path)
 		f.reconcileCells()
 		require.NoError(t, f.store.SetBucketLock(ctx, bucket, client.DefaultRetention{}))
-		require.NoError(t, f.store.SetLifecycle(ctx, bucket, client.LifecycleRule{ID: "a", ExpireNoncurrentAfter: time.Second}))
+		rule := client.LifecycleRule{ID: "a", ExpireNoncurrentAfter: time.Second}
+		require.NoError(t, f.store.SetLifecycle(ctx, bucket, rule))
 		require.NoError(t, f.store.Delete(ctx, bucket, versions[1].Key, nil))
 		time.Sleep(time.Minute)
 		for number, version := range versions {
