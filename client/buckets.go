@@ -27,6 +27,7 @@ type BucketInfo struct {
 	// Policy is the bucket's S3 policy document, or nil. Anyone may get the keys that have one of PublicPrefixes.
 	Policy         []byte
 	PublicPrefixes []string
+	Notifications  []NotificationRule
 	// PublicAccessBlock is nil if the bucket has none. With RestrictPublicBuckets, PublicPrefixes is empty.
 	PublicAccessBlock *PublicAccessBlock
 	Tags              map[string]string
@@ -165,6 +166,9 @@ func decodeBucket(bucket *protocol.Bucket) BucketInfo {
 	}
 	info.decodeAttributes(bucket)
 	info.Versioning, info.Lock = Versioning(bucket.Versioning), decodeBucketLock(bucket.Lock)
+	if rules := bucket.Notifications.GetRules(); len(rules) > 0 {
+		info.Notifications = convertSlice(rules, decodeNotificationRule)
+	}
 	if bucket.Usage != nil {
 		info.ObjectCount = int64(bucket.Usage.ObjectCount)
 		info.Noncurrent = VersionCounts{

@@ -24,6 +24,7 @@ func (c *Client) Copy(
 ) (_ ObjectInfo, err error) {
 	ctx, call := c.startCall(ctx, "Copy", bucket, key)
 	defer call.end(&err)
+	ctx = protocol.WithWriteOrigin(ctx, protocol.WriteOrigin_ORIGIN_COPY)
 	job := objectCopy{client: c, bucket: bucket, key: key, source: source, options: getOptions(options)}
 	attempts, firstIndex, err := job.listAttempts(ctx)
 	if err != nil {

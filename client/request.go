@@ -57,6 +57,7 @@ func (c *cellClient) newRequest(ctx context.Context, fields identity, payloadByt
 	request := &protocol.Request{
 		DeadlineLogTime:  logTime + chunkio.ComputeRequestTimeout(payloadBytes).Milliseconds(),
 		SupportedVersion: protocol.SupportedClusterVersion,
+		Origin:           protocol.GetWriteOrigin(ctx, c.router.GetClusterVersion()),
 	}
 	if token := getIdempotencyToken(ctx); token != "" && fields != nil {
 		request.Id, request.HasIdempotencyToken = fields.deriveRequestID(token), true
@@ -76,6 +77,7 @@ func (c *cellClient) newTokenRequest(ctx context.Context, id []byte, timeout tim
 	return &protocol.Request{
 		Id: id, DeadlineLogTime: logTime + timeout.Milliseconds(), HasIdempotencyToken: true,
 		SupportedVersion: protocol.SupportedClusterVersion,
+		Origin:           protocol.GetWriteOrigin(ctx, c.router.GetClusterVersion()),
 	}, nil
 }
 

@@ -16,6 +16,7 @@ import (
 func TestAlertRulesAndManualMatchExportedMetrics(t *testing.T) {
 	cluster := startCluster(t, smallCluster)
 	cluster.MustRun("bucket", "versioning", "enable", "photos")
+	startWebhook(t, cluster)
 	// The gateway exports its error counter only after an error.
 	_, err := testcluster.NewS3Client(cluster.Manifest.S3).GetBytes(t.Context(), "photos", "missing")
 	requireS3Error(t, err, "NoSuchKey")

@@ -117,6 +117,14 @@ func (a clusterAccess) newOperator(network rpc.Network) *operator.Client {
 
 // newCells returns an administrative client of all cells, which the caller must close.
 func (a clusterAccess) newCells(network rpc.Network) (*operator.Cells, error) {
+	seeds, err := a.listSeeds()
+	if err != nil {
+		return nil, err
+	}
+	return operator.NewCells(network, seeds), nil
+}
+
+func (a clusterAccess) listSeeds() ([]routing.Seed, error) {
 	seeds := []routing.Seed{{Addresses: a.coordinators, ClusterID: a.clusterID, DeploymentID: a.deploymentID}}
 	for _, cell := range a.otherCells {
 		seed, err := routing.ParseSeed(cell.Number, cell.Coordinators, cell.ClusterID)
@@ -125,7 +133,7 @@ func (a clusterAccess) newCells(network rpc.Network) (*operator.Cells, error) {
 		}
 		seeds = append(seeds, seed)
 	}
-	return operator.NewCells(network, seeds), nil
+	return seeds, nil
 }
 
 func (f *clusterFlags) loadAccess() (clusterAccess, error) {

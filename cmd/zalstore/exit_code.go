@@ -25,7 +25,7 @@ const exitCodeHelp = `Exit codes:
   0  success
   1  failure, or a problem that 'status' or 'fsck' found
   2  invalid command line or setting; also a crash of the program
-  3  bucket, key, access key or volume not found
+  3  bucket, key, access key, target or volume not found
   4  cluster unavailable; the request had no effect
   5  outcome unknown; the write takes effect completely or not at all
   6  'fsck' found content that is unreachable and may be intact
@@ -63,7 +63,7 @@ func getExitCode(err error, isInterrupted bool) int {
 	}
 	switch protocol.GetCode(err) {
 	case protocol.Code_BUCKET_NOT_FOUND, protocol.Code_KEY_NOT_FOUND, protocol.Code_VOLUME_NOT_FOUND,
-		protocol.Code_VERSION_NOT_FOUND:
+		protocol.Code_VERSION_NOT_FOUND, protocol.Code_TARGET_NOT_FOUND:
 		return exitNotFound
 	case protocol.Code_UNAVAILABLE:
 		return exitUnavailable

@@ -104,6 +104,11 @@ that 'zalstore bucket policy' allows.`,
 			config.IsDraining = environment.monitor.IsStopping
 			config.RequestLogger, config.WriteThroughLog = requestLogger, logWriter.WriteThrough
 			defer startGatewayReports(ctx, &config, clientConfig.FailureDomain, environment)()
+			stopNotifier, err := startNotifier(ctx, &config, clientConfig.OtherCells, environment)
+			if err != nil {
+				return err
+			}
+			defer stopNotifier()
 			return gateway.Run(environment.monitor.DelayShutdown(ctx, shutdownDelay), config)
 		})
 	}

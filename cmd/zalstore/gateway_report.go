@@ -9,8 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/gateway"
+	"github.com/zalvora/zalstore/internal/gateway/notify"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -21,12 +24,7 @@ func startGatewayReports(
 	var expiryUnixSeconds, clockOffset atomic.Int64
 	config.GetClockOffset = func() time.Duration { return time.Duration(clockOffset.Load()) }
 	config.SetCertificateExpiry = func(expiry time.Time) { expiryUnixSeconds.Store(expiry.Unix()) }
-	name := replaceWildcardHost(config.ListenAddress)
-	// Gateways behind a local proxy all listen on the same loopback address.
-	if host, _, _ := net.SplitHostPort(name); host == "localhost" || net.ParseIP(host).IsLoopback() {
-		name = fmt.Sprintf("%s on %s", name, getHostname())
-	}
-	admin := environment.newOperator(environment.network)
+	name, admin := formatGatewayName(config.ListenAddress), environment.newOperator(environment.network)
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var reporter sync.WaitGroup
 	reporter.Go(func() {
@@ -44,6 +42,42 @@ func startGatewayReports(
 		reporter.Wait()
 		admin.Close()
 	}
+}
+
+// startNotifier delivers bucket notifications beside the gateway of config until ctx ends or stop is called.
+func startNotifier(
+	ctx context.Context, config *gateway.Config, otherCells []client.CellConfig, environment nodeEnvironment,
+) (stop func(), _ error) {
+	access := environment.clusterAccess
+	access.otherCells = nil
+	for _, cell := range otherCells {
+		access.otherCells = append(access.otherCells, manifest.Cell(cell))
+	}
+	seeds, err := access.listSeeds()
+	if err != nil {
+		return nil, err
+	}
+	notifierConfig := notify.Config{
+		Network: environment.network, Seeds: seeds, Name: formatGatewayName(config.ListenAddress), Region: config.Region,
+		Logger: config.Logger, Registerer: config.Registerer,
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var notifier sync.WaitGroup
+	notifier.Go(func() { notify.Run(ctx, notifierConfig) })
+	return func() {
+		cancel()
+		notifier.Wait()
+	}, nil
+}
+
+// formatGatewayName returns protocol.GatewayReport.Name.
+func formatGatewayName(listenAddress string) string {
+	name := replaceWildcardHost(listenAddress)
+	// Gateways behind a local proxy all listen on the same loopback address.
+	if host, _, _ := net.SplitHostPort(name); host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return fmt.Sprintf("%s on %s", name, getHostname())
+	}
+	return name
 }
 
 // replaceWildcardHost puts this machine's name into an address that listens on all interfaces.

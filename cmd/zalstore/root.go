@@ -35,7 +35,7 @@ ZALSTORE_DATA_DIR. The exceptions are --yes, --recursive, --resync,
 	addCommandGroup(root, "Objects:", newPutCommand(), newGetCommand(), newRemoveCommand(), newUndeleteCommand(),
 		newListCommand(),
 		newTagCommand(), newLockCommand(), newBucketCommand(),
-		newWatchCommand(), newMirrorCommand())
+		newWatchCommand(), newTargetCommand(), newMirrorCommand())
 	addCommandGroup(root, "Credentials:", newKeyCommand(), newPasswordCommand(), newSecretCommand())
 	addCommandGroup(root, "Operations:", newStatusCommand(), newStatCommand(), newFsckCommand(),
 		newCellCommand(), newRepairRateCommand(), newClusterVersionCommand(), newRotateDataKeyCommand(),

@@ -145,6 +145,20 @@ groups:
         annotations:
           summary: Objects that are due for STANDARD_IA are not being converted, so their space does not return.
           action: Run 'zalstore status', which names the cause.
+      - alert: ZalstoreNotificationsLagging
+        expr: max by (bucket, target) (zalstore_notification_lag_seconds) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Events of bucket {{ $labels.bucket }} have not reached target {{ $labels.target }} for over a minute.
+          action: Run 'zalstore status', which names the cause, and 'zalstore target test'.
+      - alert: ZalstoreNotificationBacklogHigh
+        expr: max by (bucket, target) (zalstore_notification_backlog_ratio) >= 0.5
+        for: 0m
+        labels: {severity: critical}
+        annotations:
+          summary: Target {{ $labels.target }} is about to lose events of bucket {{ $labels.bucket }}.
+          action: Repair the target, or raise the limits with 'zalstore bucket feed enable'.
       - alert: ZalstoreLifecyclesSuspended
         expr: max by (cell) (zalstore_lifecycles_suspended) > 0
         for: 1h

@@ -41,11 +41,15 @@ func (l *leadership) logChange(ctx context.Context, operation string, err error,
 	l.config.RequestLogger.LogAttrs(ctx, slog.LevelInfo, "change", attributes...)
 }
 
-// logAdminCall omits the methods that change nothing, and the root key.
+// logAdminCall omits the methods that change nothing, the root key, and what may be secret in a notification target.
 func (l *leadership) logAdminCall(ctx context.Context, methodName string, request any, err error) {
 	if strings.HasPrefix(methodName, "Get") || strings.HasPrefix(methodName, "Preview") ||
-		methodName == protocol.MethodReportGateway.GetName() {
+		methodName == protocol.MethodReportGateway.GetName() || methodName == protocol.MethodReportNotifier.GetName() {
 		return
+	}
+	if change, _ := request.(*protocol.SetNotificationTarget); change.GetTarget() != nil {
+		change = change.CloneVT()
+		request, change.Target.Secret, change.Target.Url = change, nil, change.Target.GetOrigin()
 	}
 	var details []slog.Attr
 	if _, isSecret := request.(*protocol.SetRootKey); !isSecret {
@@ -155,6 +159,10 @@ func describeMutation(mutation *protocol.Mutation) (operation string, details []
 	case *protocol.Mutation_SetLifecycle:
 		lifecycle, _ := protocol.JSONMessage{Message: m.SetLifecycle.GetLifecycle()}.MarshalJSON()
 		return "SetLifecycle", describeBucket(m.SetLifecycle.GetBucket(), newLoggedString("lifecycle", string(lifecycle)))
+	case *protocol.Mutation_SetBucketNotifications:
+		targets := fmt.Sprintf("%q", protocol.ListRuleTargets(m.SetBucketNotifications.GetRules()))
+		return "SetBucketNotifications",
+			describeBucket(m.SetBucketNotifications.GetBucket(), newLoggedString("targets", targets))
 	case *protocol.Mutation_CreateAccessKey:
 		key := m.CreateAccessKey.GetAccessKey()
 		return "CreateAccessKey",

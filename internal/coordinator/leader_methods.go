@@ -24,6 +24,7 @@ func (c *coordinator) registerLeaderMethods() {
 	handleOnLeader(c, protocol.MethodRegister, (*leadership).serveRegistration)
 	handleCallerOnLeader(c, protocol.MethodReportDamage, (*leadership).serveDamageReport)
 	c.registerSettingsMethods()
+	c.registerNotificationMethods()
 
 	handleAdmin(c, protocol.MethodDrainVolume, (*admin.Service).DrainVolume)
 	handleAdmin(c, protocol.MethodRemoveVolume, (*admin.Service).RemoveVolume)

@@ -194,7 +194,7 @@ func (c *coordinator) newLeadership(ctx context.Context, term uint64, cancel con
 		GetSlowReason: leader.links.GetSlowReason, ListUncheckedVolumes: c.marks.ListUncheckedVolumes,
 		DeletionGrace: c.config.DeletionGrace, CheckCoordinatorSpace: leader.checkCoordinatorSpace,
 		WaitForLease: c.lease.WaitForOperator, CheckIsRaisedForPuts: leader.checkIsRaisedForPuts,
-		ChangeSetting: leader.settings.ApplyChange,
+		ChangeSetting: leader.settings.ApplyChange, Notifications: leader.newNotificationService(),
 	}
 	return leader
 }

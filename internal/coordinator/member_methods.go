@@ -67,7 +67,8 @@ func (c *coordinator) selectReadPool(request rpc.Message) *readPool {
 // at least that of every row in the answer (R18).
 func (c *coordinator) checkAnswer(request rpc.Message, arrivalTime time.Time) error {
 	switch request := request.(type) {
-	case *protocol.LookupRequest, *protocol.Query, *protocol.ReadFeedRequest, *protocol.GetLifecycleRequest:
+	case *protocol.LookupRequest, *protocol.Query, *protocol.ReadFeedRequest, *protocol.GetLifecycleRequest,
+		*protocol.ReadNotificationsRequest:
 		versionErr := protocol.CheckSupportedVersion("gateway or client", getCallerVersion(request),
 			c.store.GetClusterVersion())
 		// A backup needs neither the raise nor the lease.

@@ -76,6 +76,9 @@ func (c *coordinator) registerMetrics() {
 	c.registerRiskMetrics(factory)
 	c.registerStripeMetrics(factory)
 	c.registerSlotMetrics(factory)
+	if c.config.Registerer != nil {
+		c.config.Registerer.MustRegister(c.newNotificationCollector())
+	}
 	c.registerSpaceMetrics(factory)
 	if c.config.Registerer != nil {
 		usage := bucketUsageCollector{store: c.store, isLeader: func() bool { return c.leadership.Load() != nil }}

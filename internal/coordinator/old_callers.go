@@ -29,6 +29,8 @@ func getCallerVersion(request rpc.Message) protocol.ClusterVersion {
 		return request.SupportedVersion
 	case *protocol.ReadFeedRequest:
 		return request.SupportedVersion
+	case *protocol.ReadNotificationsRequest:
+		return request.SupportedVersion
 	case *protocol.BeginRequest:
 		return request.Write.GetRequest().GetSupportedVersion()
 	case *protocol.Mutation:

@@ -12,6 +12,7 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway/postpolicy"
 	"github.com/zalvora/zalstore/internal/gateway/sigv2"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/s3/s3error"
 	"github.com/zalvora/zalstore/internal/s3/sigv4"
 )
@@ -64,7 +65,8 @@ func (h *handler) postObject(r *request) error {
 		source: upload, minBytes: policy.MinBytes, maxBytes: min(policy.MaxBytes, client.MaxPartBytes),
 		shortCode: s3error.EntityTooSmall, longCode: s3error.EntityTooLarge,
 	}
-	object, err := h.client.Put(r.ctx, r.bucket, r.key, content, options)
+	ctx := protocol.WithWriteOrigin(r.ctx, protocol.WriteOrigin_ORIGIN_FORM)
+	object, err := h.client.Put(ctx, r.bucket, r.key, content, options)
 	if err != nil {
 		return err
 	}

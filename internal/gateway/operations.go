@@ -78,6 +78,8 @@ var operations = []*operation{
 		"GetBucketOwnershipControls", "GET /bucket?ownershipControls", accessRead, (*handler).getOwnershipControls),
 	newOperation("GetBucketEncryption", "GET /bucket?encryption", accessRead, (*handler).getBucketEncryption),
 	newOperation("GetObjectLockConfiguration", "GET /bucket?object-lock", accessRead, (*handler).getBucketLock),
+	newOperation("GetBucketNotificationConfiguration", "GET /bucket?notification", accessRead,
+		(*handler).getBucketNotifications),
 	newAbsentConfiguration("GetBucketReplication", "replication", "ReplicationConfigurationNotFoundError"),
 	newAbsentConfiguration("GetBucketWebsite", "website", "NoSuchWebsiteConfiguration"),
 	newOperation("ListObjects", "GET /bucket", accessList, (*handler).listObjectsV1,
@@ -93,6 +95,8 @@ var operations = []*operation{
 		(*handler).putOwnershipControls),
 	newOperation(
 		"PutPublicAccessBlock", "PUT /bucket?publicAccessBlock", accessAdminister, (*handler).putPublicAccessBlock),
+	newOperation("PutBucketNotificationConfiguration", "PUT /bucket?notification", accessAdminister,
+		(*handler).putBucketNotifications),
 	newOperation("PutBucketPolicy", "PUT /bucket?policy", accessAdminister, (*handler).putBucketPolicy),
 	newOperation("PutBucketVersioning", "PUT /bucket?versioning", accessAdminister, (*handler).putBucketVersioning),
 	newOperation("PutObjectLockConfiguration", "PUT /bucket?object-lock", accessAdminister, (*handler).putBucketLock),

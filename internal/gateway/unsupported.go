@@ -39,6 +39,8 @@ var supportedHeaders = func() map[string][]string {
 		"Object-Annotation-Directive", "Request-Payer", "Api-Version", "Cf-Id", "Checksum-Mode", "User-Agent",
 		// The cluster's one owner has no account ID to compare.
 		"Expected-Bucket-Owner", "Source-Expected-Bucket-Owner",
+		// No configuration causes a test event.
+		"Skip-Destination-Validation",
 		// No policy can deny access.
 		"Confirm-Remove-Self-Bucket-Access",
 	} {

@@ -26,7 +26,7 @@ type dumpedRow struct {
 type dumpedFields map[string]any
 
 // Dump writes the flushed rows of the store in directory, which must not be open, as one JSON object per line. It omits
-// the secrets of access keys.
+// the secrets of access keys and of notification targets.
 func Dump(fs vfs.FS, directory string, output io.Writer) error {
 	options := newInspectionOptions(fs, directory)
 	number, _, err := findDatabases(options)
@@ -87,6 +87,11 @@ func (r *reader) describeRow(key, value []byte) dumpedRow {
 		message := decode(accessKey)
 		accessKey.Secret = ""
 		return dumpedRow{"access_key", nil, message}
+	case schema.TableTarget:
+		target := &protocol.NotificationTarget{}
+		message := decode(target)
+		target.Secret = nil
+		return dumpedRow{"target", nil, message}
 	case schema.TableBucket:
 		return dumpedRow{"bucket", nil, decode(&metadatapb.Bucket{})}
 	case schema.TableCells:

@@ -98,6 +98,7 @@ func (r *reader) queryBuckets(query *protocol.ListBuckets) *protocol.QueryResult
 	for b := range schema.DecodeRecords[metadatapb.Bucket](r, rows) {
 		if query.GetOmitCors() {
 			b.Description.CorsConfiguration, b.Description.Policy, b.Description.Tags = nil, nil, nil
+			b.Description.Notifications = nil
 		}
 		result.Buckets = append(result.Buckets, b.Description)
 	}

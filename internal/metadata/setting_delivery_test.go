@@ -15,6 +15,15 @@ import (
 // settingExamples holds, for every mutation that changes a setting, commands of which the last is such a mutation and
 // sets every field.
 var settingExamples = map[string][]string{
+	"set_bucket_notifications": {
+		`set_notification_target{name:"a" target{name:"a" secret:"0123456789abcdef01234567" buckets:"*"}}`,
+		`mutation{set_bucket_notifications{bucket:"photos" rules{id:"1" target:"a" events:"s3:ObjectCreated:*"}}}`,
+		`mutation{set_bucket_notifications{bucket:"photos"}}`,
+		`set_notification_target{name:"a"}`,
+		`set_notification_target{name:"b" target{name:"b" secret:"0123456789abcdef01234567" buckets:"*"}}`,
+		`mutation{set_bucket_notifications{bucket:"photos" rules{id:"1" target:"b" events:"s3:ObjectRemoved:*"}}}`,
+		`mutation{enable_feed{bucket:"photos"}}`, `mutation{set_bucket_notifications{bucket:"photos"}}`,
+	},
 	"enable_feed": {
 		`mutation{enable_feed{bucket:"photos"}}`, `mutation{enable_feed{bucket:"photos" retention_seconds:60}}`,
 	},

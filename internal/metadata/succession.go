@@ -60,6 +60,7 @@ func (s *Store) BeginSuccessor(entry consensus.Entry, applied consensus.AppliedS
 	machine := s.current.Load().machine
 	machine.SkipIDs(successorIDGap + rand.Uint64N(successorIDGap))
 	machine.RaiseDataKeyGeneration(s.SelectUnusedGeneration())
+	machine.RaiseSequencerEpoch(time.Now().UnixMilli())
 	if _, err := s.StartApply([]consensus.Entry{entry}, applied)(); err != nil {
 		return err
 	}

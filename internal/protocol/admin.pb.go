@@ -49,6 +49,8 @@ type ClusterStatus struct {
 	Encryption *EncryptionStatus `protobuf:"bytes,60,opt,name=encryption,proto3" json:"encryption,omitempty"`
 	// The gateways that have reported to this leader, by name.
 	Gateways []*GatewayStatus `protobuf:"bytes,80,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// In order of bucket and target.
+	Notifications []*NotificationStatus `protobuf:"bytes,160,rep,name=notifications,proto3" json:"notifications,omitempty"`
 	// The buckets whose lifecycle rules are suspended.
 	SuspendedLifecycles []string `protobuf:"bytes,90,rep,name=suspended_lifecycles,json=suspendedLifecycles,proto3" json:"suspended_lifecycles,omitempty"`
 	// The buckets with BucketLock.is_suspended.
@@ -212,6 +214,13 @@ func (x *ClusterStatus) GetEncryption() *EncryptionStatus {
 func (x *ClusterStatus) GetGateways() []*GatewayStatus {
 	if x != nil {
 		return x.Gateways
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetNotifications() []*NotificationStatus {
+	if x != nil {
+		return x.Notifications
 	}
 	return nil
 }
@@ -1740,7 +1749,7 @@ var File_internal_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a internal/protocol/commands.proto\x1a#internal/protocol/coordinator.proto\x1a\"internal/protocol/encryption.proto\x1a#internal/protocol/state_check.proto\x1a\x1finternal/protocol/stripes.proto\x1a\x1dinternal/protocol/types.proto\"\xeb\a\n" +
+	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a internal/protocol/commands.proto\x1a#internal/protocol/coordinator.proto\x1a\"internal/protocol/encryption.proto\x1a%internal/protocol/notifications.proto\x1a#internal/protocol/state_check.proto\x1a\x1finternal/protocol/stripes.proto\x1a\x1dinternal/protocol/types.proto\"\xb3\b\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1765,7 +1774,8 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
 	"encryption\x18< \x01(\v2\x1d.zalstore.v1.EncryptionStatusR\n" +
 	"encryption\x126\n" +
-	"\bgateways\x18P \x03(\v2\x1a.zalstore.v1.GatewayStatusR\bgateways\x121\n" +
+	"\bgateways\x18P \x03(\v2\x1a.zalstore.v1.GatewayStatusR\bgateways\x12F\n" +
+	"\rnotifications\x18\xa0\x01 \x03(\v2\x1f.zalstore.v1.NotificationStatusR\rnotifications\x121\n" +
 	"\x14suspended_lifecycles\x18Z \x03(\tR\x13suspendedLifecycles\x12.\n" +
 	"\x12suspended_removals\x18\xaa\x01 \x03(\tR\x11suspendedRemovals\x12+\n" +
 	"\x11unchecked_volumes\x18_ \x03(\tR\x10uncheckedVolumes\x123\n" +
@@ -1941,12 +1951,13 @@ var file_internal_protocol_admin_proto_goTypes = []any{
 	(*Activity)(nil),                   // 18: zalstore.v1.Activity
 	(*OperationActivity)(nil),          // 19: zalstore.v1.OperationActivity
 	(*EncryptionStatus)(nil),           // 20: zalstore.v1.EncryptionStatus
-	(*StripeStatus)(nil),               // 21: zalstore.v1.StripeStatus
-	(*StateCheck)(nil),                 // 22: zalstore.v1.StateCheck
-	(*Volume)(nil),                     // 23: zalstore.v1.Volume
-	(*Heartbeat)(nil),                  // 24: zalstore.v1.Heartbeat
-	(*SetMaintenance)(nil),             // 25: zalstore.v1.SetMaintenance
-	(*FileSystemUsage)(nil),            // 26: zalstore.v1.FileSystemUsage
+	(*NotificationStatus)(nil),         // 21: zalstore.v1.NotificationStatus
+	(*StripeStatus)(nil),               // 22: zalstore.v1.StripeStatus
+	(*StateCheck)(nil),                 // 23: zalstore.v1.StateCheck
+	(*Volume)(nil),                     // 24: zalstore.v1.Volume
+	(*Heartbeat)(nil),                  // 25: zalstore.v1.Heartbeat
+	(*SetMaintenance)(nil),             // 26: zalstore.v1.SetMaintenance
+	(*FileSystemUsage)(nil),            // 27: zalstore.v1.FileSystemUsage
 }
 var file_internal_protocol_admin_proto_depIdxs = []int32{
 	4,  // 0: zalstore.v1.ClusterStatus.coordinators:type_name -> zalstore.v1.CoordinatorStatus
@@ -1955,23 +1966,24 @@ var file_internal_protocol_admin_proto_depIdxs = []int32{
 	3,  // 3: zalstore.v1.ClusterStatus.space:type_name -> zalstore.v1.SpaceStatus
 	20, // 4: zalstore.v1.ClusterStatus.encryption:type_name -> zalstore.v1.EncryptionStatus
 	2,  // 5: zalstore.v1.ClusterStatus.gateways:type_name -> zalstore.v1.GatewayStatus
-	21, // 6: zalstore.v1.ClusterStatus.stripes:type_name -> zalstore.v1.StripeStatus
-	1,  // 7: zalstore.v1.GatewayStatus.report:type_name -> zalstore.v1.GatewayReport
-	22, // 8: zalstore.v1.CoordinatorStatus.state_check:type_name -> zalstore.v1.StateCheck
-	23, // 9: zalstore.v1.VolumeStatus.volume:type_name -> zalstore.v1.Volume
-	24, // 10: zalstore.v1.VolumeStatus.heartbeat:type_name -> zalstore.v1.Heartbeat
-	7,  // 11: zalstore.v1.RepairStatus.chunks:type_name -> zalstore.v1.ChunkCounts
-	7,  // 12: zalstore.v1.MaintenancePreview.chunks:type_name -> zalstore.v1.ChunkCounts
-	25, // 13: zalstore.v1.BeginMaintenanceRequest.maintenance:type_name -> zalstore.v1.SetMaintenance
-	8,  // 14: zalstore.v1.BeginMaintenanceResponse.preview:type_name -> zalstore.v1.MaintenancePreview
-	17, // 15: zalstore.v1.VersionReport.old_callers:type_name -> zalstore.v1.OldCaller
-	19, // 16: zalstore.v1.Activity.operations:type_name -> zalstore.v1.OperationActivity
-	26, // 17: zalstore.v1.Activity.file_system:type_name -> zalstore.v1.FileSystemUsage
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	21, // 6: zalstore.v1.ClusterStatus.notifications:type_name -> zalstore.v1.NotificationStatus
+	22, // 7: zalstore.v1.ClusterStatus.stripes:type_name -> zalstore.v1.StripeStatus
+	1,  // 8: zalstore.v1.GatewayStatus.report:type_name -> zalstore.v1.GatewayReport
+	23, // 9: zalstore.v1.CoordinatorStatus.state_check:type_name -> zalstore.v1.StateCheck
+	24, // 10: zalstore.v1.VolumeStatus.volume:type_name -> zalstore.v1.Volume
+	25, // 11: zalstore.v1.VolumeStatus.heartbeat:type_name -> zalstore.v1.Heartbeat
+	7,  // 12: zalstore.v1.RepairStatus.chunks:type_name -> zalstore.v1.ChunkCounts
+	7,  // 13: zalstore.v1.MaintenancePreview.chunks:type_name -> zalstore.v1.ChunkCounts
+	26, // 14: zalstore.v1.BeginMaintenanceRequest.maintenance:type_name -> zalstore.v1.SetMaintenance
+	8,  // 15: zalstore.v1.BeginMaintenanceResponse.preview:type_name -> zalstore.v1.MaintenancePreview
+	17, // 16: zalstore.v1.VersionReport.old_callers:type_name -> zalstore.v1.OldCaller
+	19, // 17: zalstore.v1.Activity.operations:type_name -> zalstore.v1.OperationActivity
+	27, // 18: zalstore.v1.Activity.file_system:type_name -> zalstore.v1.FileSystemUsage
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_admin_proto_init() }
@@ -1982,6 +1994,7 @@ func file_internal_protocol_admin_proto_init() {
 	file_internal_protocol_commands_proto_init()
 	file_internal_protocol_coordinator_proto_init()
 	file_internal_protocol_encryption_proto_init()
+	file_internal_protocol_notifications_proto_init()
 	file_internal_protocol_state_check_proto_init()
 	file_internal_protocol_stripes_proto_init()
 	file_internal_protocol_types_proto_init()

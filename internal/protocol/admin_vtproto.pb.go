@@ -67,6 +67,13 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 		}
 		r.Gateways = tmpContainer
 	}
+	if rhs := m.Notifications; rhs != nil {
+		tmpContainer := make([]*NotificationStatus, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Notifications = tmpContainer
+	}
 	if rhs := m.SuspendedLifecycles; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -637,6 +644,23 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		vy := that.UncheckedVolumes[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.Notifications) != len(that.Notifications) {
+		return false
+	}
+	for i, vx := range this.Notifications {
+		vy := that.Notifications[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &NotificationStatus{}
+			}
+			if q == nil {
+				q = &NotificationStatus{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	if len(this.SuspendedRemovals) != len(that.SuspendedRemovals) {
@@ -1320,6 +1344,20 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa
 			i--
 			dAtA[i] = 0xd2
+		}
+	}
+	if len(m.Notifications) > 0 {
+		for iNdEx := len(m.Notifications) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Notifications[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0x82
 		}
 	}
 	if len(m.UncheckedVolumes) > 0 {
@@ -2964,6 +3002,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Notifications) > 0 {
+		for _, e := range m.Notifications {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if len(m.SuspendedRemovals) > 0 {
 		for _, s := range m.SuspendedRemovals {
 			l = len(s)
@@ -4076,6 +4120,40 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.UncheckedVolumes = append(m.UncheckedVolumes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Notifications", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Notifications = append(m.Notifications, &NotificationStatus{})
+			if err := m.Notifications[len(m.Notifications)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 170:
 			if wireType != 2 {

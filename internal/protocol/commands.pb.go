@@ -105,6 +105,8 @@ type Command struct {
 	//	*Command_DiscardLostVersion
 	//	*Command_Move
 	//	*Command_Import
+	//	*Command_SetNotificationTarget
+	//	*Command_AdvanceNotificationCursors
 	//	*Command_UpdateCellRecord
 	//	*Command_DeliverSetting
 	//	*Command_ConfirmSettings
@@ -438,6 +440,24 @@ func (x *Command) GetImport() *ImportCommand {
 	return nil
 }
 
+func (x *Command) GetSetNotificationTarget() *SetNotificationTarget {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetNotificationTarget); ok {
+			return x.SetNotificationTarget
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAdvanceNotificationCursors() *AdvanceNotificationCursors {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AdvanceNotificationCursors); ok {
+			return x.AdvanceNotificationCursors
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetUpdateCellRecord() *UpdateCellRecord {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_UpdateCellRecord); ok {
@@ -674,6 +694,14 @@ type Command_Import struct {
 	Import *ImportCommand `protobuf:"bytes,101,opt,name=import,proto3,oneof"`
 }
 
+type Command_SetNotificationTarget struct {
+	SetNotificationTarget *SetNotificationTarget `protobuf:"bytes,160,opt,name=set_notification_target,json=setNotificationTarget,proto3,oneof"`
+}
+
+type Command_AdvanceNotificationCursors struct {
+	AdvanceNotificationCursors *AdvanceNotificationCursors `protobuf:"bytes,161,opt,name=advance_notification_cursors,json=advanceNotificationCursors,proto3,oneof"`
+}
+
 type Command_UpdateCellRecord struct {
 	UpdateCellRecord *UpdateCellRecord `protobuf:"bytes,140,opt,name=update_cell_record,json=updateCellRecord,proto3,oneof"`
 }
@@ -783,6 +811,10 @@ func (*Command_DiscardLostVersion) isCommand_Operation() {}
 func (*Command_Move) isCommand_Operation() {}
 
 func (*Command_Import) isCommand_Operation() {}
+
+func (*Command_SetNotificationTarget) isCommand_Operation() {}
+
+func (*Command_AdvanceNotificationCursors) isCommand_Operation() {}
 
 func (*Command_UpdateCellRecord) isCommand_Operation() {}
 
@@ -2252,7 +2284,7 @@ var File_internal_protocol_commands_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/cells.proto\x1a\"internal/protocol/encryption.proto\x1a!internal/protocol/lifecycle.proto\x1a\x1dinternal/protocol/moves.proto\x1a!internal/protocol/mutations.proto\x1a#internal/protocol/object_lock.proto\x1a\x1finternal/protocol/stripes.proto\x1a\x1dinternal/protocol/types.proto\"\xe5\x16\n" +
+	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/cells.proto\x1a\"internal/protocol/encryption.proto\x1a!internal/protocol/lifecycle.proto\x1a\x1dinternal/protocol/moves.proto\x1a!internal/protocol/mutations.proto\x1a%internal/protocol/notifications.proto\x1a#internal/protocol/object_lock.proto\x1a\x1finternal/protocol/stripes.proto\x1a\x1dinternal/protocol/types.proto\"\xb2\x18\n" +
 	"\aCommand\x120\n" +
 	"\aprepare\x18\x01 \x01(\v2\x14.zalstore.v1.PrepareH\x00R\aprepare\x12-\n" +
 	"\x06commit\x18\x02 \x01(\v2\x13.zalstore.v1.CommitH\x00R\x06commit\x12*\n" +
@@ -2288,7 +2320,9 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x0fresume_removals\x18\xaa\x01 \x01(\v2\x1b.zalstore.v1.ResumeRemovalsH\x00R\x0eresumeRemovals\x12T\n" +
 	"\x14discard_lost_version\x18\xab\x01 \x01(\v2\x1f.zalstore.v1.DiscardLostVersionH\x00R\x12discardLostVersion\x12.\n" +
 	"\x04move\x18d \x01(\v2\x18.zalstore.v1.MoveCommandH\x00R\x04move\x124\n" +
-	"\x06import\x18e \x01(\v2\x1a.zalstore.v1.ImportCommandH\x00R\x06import\x12N\n" +
+	"\x06import\x18e \x01(\v2\x1a.zalstore.v1.ImportCommandH\x00R\x06import\x12]\n" +
+	"\x17set_notification_target\x18\xa0\x01 \x01(\v2\".zalstore.v1.SetNotificationTargetH\x00R\x15setNotificationTarget\x12l\n" +
+	"\x1cadvance_notification_cursors\x18\xa1\x01 \x01(\v2'.zalstore.v1.AdvanceNotificationCursorsH\x00R\x1aadvanceNotificationCursors\x12N\n" +
 	"\x12update_cell_record\x18\x8c\x01 \x01(\v2\x1d.zalstore.v1.UpdateCellRecordH\x00R\x10updateCellRecord\x12G\n" +
 	"\x0fdeliver_setting\x18\x8d\x01 \x01(\v2\x1b.zalstore.v1.DeliverSettingH\x00R\x0edeliverSetting\x12J\n" +
 	"\x10confirm_settings\x18\x8e\x01 \x01(\v2\x1c.zalstore.v1.ConfirmSettingsH\x00R\x0fconfirmSettings\x12K\n" +
@@ -2441,69 +2475,71 @@ func file_internal_protocol_commands_proto_rawDescGZIP() []byte {
 var file_internal_protocol_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_protocol_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_protocol_commands_proto_goTypes = []any{
-	(Scan)(0),                    // 0: zalstore.v1.Scan
-	(*Command)(nil),              // 1: zalstore.v1.Command
-	(*ChunkWrite)(nil),           // 2: zalstore.v1.ChunkWrite
-	(*Prepare)(nil),              // 3: zalstore.v1.Prepare
-	(*Commit)(nil),               // 4: zalstore.v1.Commit
-	(*Abort)(nil),                // 5: zalstore.v1.Abort
-	(*RegisterVolume)(nil),       // 6: zalstore.v1.RegisterVolume
-	(*SetVolumeState)(nil),       // 7: zalstore.v1.SetVolumeState
-	(*SetMaintenance)(nil),       // 8: zalstore.v1.SetMaintenance
-	(*RecountSharedChunks)(nil),  // 9: zalstore.v1.RecountSharedChunks
-	(*AuditDone)(nil),            // 10: zalstore.v1.AuditDone
-	(*MarkDamaged)(nil),          // 11: zalstore.v1.MarkDamaged
-	(*DeletionsDone)(nil),        // 12: zalstore.v1.DeletionsDone
-	(*SetTermID)(nil),            // 13: zalstore.v1.SetTermID
-	(*CheckMark)(nil),            // 14: zalstore.v1.CheckMark
-	(*SetMarkLimit)(nil),         // 15: zalstore.v1.SetMarkLimit
-	(*DismissMark)(nil),          // 16: zalstore.v1.DismissMark
-	(*Expire)(nil),               // 17: zalstore.v1.Expire
-	(*RecordBackup)(nil),         // 18: zalstore.v1.RecordBackup
-	(*ScanProgress)(nil),         // 19: zalstore.v1.ScanProgress
-	(*ScanPosition)(nil),         // 20: zalstore.v1.ScanPosition
-	(*ScanJobProgress)(nil),      // 21: zalstore.v1.ScanJobProgress
-	(*AdvanceByteCount)(nil),     // 22: zalstore.v1.AdvanceByteCount
-	(*Mutation)(nil),             // 23: zalstore.v1.Mutation
-	(*RepairSettings)(nil),       // 24: zalstore.v1.RepairSettings
-	(*DropFormerReplicas)(nil),   // 25: zalstore.v1.DropFormerReplicas
-	(*FinishTransition)(nil),     // 26: zalstore.v1.FinishTransition
-	(*SetRootKey)(nil),           // 27: zalstore.v1.SetRootKey
-	(*RotateDataKey)(nil),        // 28: zalstore.v1.RotateDataKey
-	(*ExpireByRule)(nil),         // 29: zalstore.v1.ExpireByRule
-	(*SetLifecycleProgress)(nil), // 30: zalstore.v1.SetLifecycleProgress
-	(*SuspendLifecycles)(nil),    // 31: zalstore.v1.SuspendLifecycles
-	(*ResumeRemovals)(nil),       // 32: zalstore.v1.ResumeRemovals
-	(*DiscardLostVersion)(nil),   // 33: zalstore.v1.DiscardLostVersion
-	(*MoveCommand)(nil),          // 34: zalstore.v1.MoveCommand
-	(*ImportCommand)(nil),        // 35: zalstore.v1.ImportCommand
-	(*UpdateCellRecord)(nil),     // 36: zalstore.v1.UpdateCellRecord
-	(*DeliverSetting)(nil),       // 37: zalstore.v1.DeliverSetting
-	(*ConfirmSettings)(nil),      // 38: zalstore.v1.ConfirmSettings
-	(*SetClosedBucket)(nil),      // 39: zalstore.v1.SetClosedBucket
-	(*AddRevocations)(nil),       // 40: zalstore.v1.AddRevocations
-	(*JoinCells)(nil),            // 41: zalstore.v1.JoinCells
-	(*SuspendCell)(nil),          // 42: zalstore.v1.SuspendCell
-	(*FenceMoves)(nil),           // 43: zalstore.v1.FenceMoves
-	(*ReplaceSettings)(nil),      // 44: zalstore.v1.ReplaceSettings
-	(*PurgeBucket)(nil),          // 45: zalstore.v1.PurgeBucket
-	(*ResumeSlots)(nil),          // 46: zalstore.v1.ResumeSlots
-	(*BeginDrop)(nil),            // 47: zalstore.v1.BeginDrop
-	(*Request)(nil),              // 48: zalstore.v1.Request
-	(*Owner)(nil),                // 49: zalstore.v1.Owner
-	(*Header)(nil),               // 50: zalstore.v1.Header
-	(*Condition)(nil),            // 51: zalstore.v1.Condition
-	(*Digests)(nil),              // 52: zalstore.v1.Digests
-	(*ObjectLock)(nil),           // 53: zalstore.v1.ObjectLock
-	(*ImportedChunk)(nil),        // 54: zalstore.v1.ImportedChunk
-	(*Replica)(nil),              // 55: zalstore.v1.Replica
-	(*Conversion)(nil),           // 56: zalstore.v1.Conversion
-	(*Vote)(nil),                 // 57: zalstore.v1.Vote
-	(*StripeVerification)(nil),   // 58: zalstore.v1.StripeVerification
-	(*DirectoryLocation)(nil),    // 59: zalstore.v1.DirectoryLocation
-	(VolumeState)(0),             // 60: zalstore.v1.VolumeState
-	(*OwnedReplica)(nil),         // 61: zalstore.v1.OwnedReplica
-	(*Mark)(nil),                 // 62: zalstore.v1.Mark
+	(Scan)(0),                          // 0: zalstore.v1.Scan
+	(*Command)(nil),                    // 1: zalstore.v1.Command
+	(*ChunkWrite)(nil),                 // 2: zalstore.v1.ChunkWrite
+	(*Prepare)(nil),                    // 3: zalstore.v1.Prepare
+	(*Commit)(nil),                     // 4: zalstore.v1.Commit
+	(*Abort)(nil),                      // 5: zalstore.v1.Abort
+	(*RegisterVolume)(nil),             // 6: zalstore.v1.RegisterVolume
+	(*SetVolumeState)(nil),             // 7: zalstore.v1.SetVolumeState
+	(*SetMaintenance)(nil),             // 8: zalstore.v1.SetMaintenance
+	(*RecountSharedChunks)(nil),        // 9: zalstore.v1.RecountSharedChunks
+	(*AuditDone)(nil),                  // 10: zalstore.v1.AuditDone
+	(*MarkDamaged)(nil),                // 11: zalstore.v1.MarkDamaged
+	(*DeletionsDone)(nil),              // 12: zalstore.v1.DeletionsDone
+	(*SetTermID)(nil),                  // 13: zalstore.v1.SetTermID
+	(*CheckMark)(nil),                  // 14: zalstore.v1.CheckMark
+	(*SetMarkLimit)(nil),               // 15: zalstore.v1.SetMarkLimit
+	(*DismissMark)(nil),                // 16: zalstore.v1.DismissMark
+	(*Expire)(nil),                     // 17: zalstore.v1.Expire
+	(*RecordBackup)(nil),               // 18: zalstore.v1.RecordBackup
+	(*ScanProgress)(nil),               // 19: zalstore.v1.ScanProgress
+	(*ScanPosition)(nil),               // 20: zalstore.v1.ScanPosition
+	(*ScanJobProgress)(nil),            // 21: zalstore.v1.ScanJobProgress
+	(*AdvanceByteCount)(nil),           // 22: zalstore.v1.AdvanceByteCount
+	(*Mutation)(nil),                   // 23: zalstore.v1.Mutation
+	(*RepairSettings)(nil),             // 24: zalstore.v1.RepairSettings
+	(*DropFormerReplicas)(nil),         // 25: zalstore.v1.DropFormerReplicas
+	(*FinishTransition)(nil),           // 26: zalstore.v1.FinishTransition
+	(*SetRootKey)(nil),                 // 27: zalstore.v1.SetRootKey
+	(*RotateDataKey)(nil),              // 28: zalstore.v1.RotateDataKey
+	(*ExpireByRule)(nil),               // 29: zalstore.v1.ExpireByRule
+	(*SetLifecycleProgress)(nil),       // 30: zalstore.v1.SetLifecycleProgress
+	(*SuspendLifecycles)(nil),          // 31: zalstore.v1.SuspendLifecycles
+	(*ResumeRemovals)(nil),             // 32: zalstore.v1.ResumeRemovals
+	(*DiscardLostVersion)(nil),         // 33: zalstore.v1.DiscardLostVersion
+	(*MoveCommand)(nil),                // 34: zalstore.v1.MoveCommand
+	(*ImportCommand)(nil),              // 35: zalstore.v1.ImportCommand
+	(*SetNotificationTarget)(nil),      // 36: zalstore.v1.SetNotificationTarget
+	(*AdvanceNotificationCursors)(nil), // 37: zalstore.v1.AdvanceNotificationCursors
+	(*UpdateCellRecord)(nil),           // 38: zalstore.v1.UpdateCellRecord
+	(*DeliverSetting)(nil),             // 39: zalstore.v1.DeliverSetting
+	(*ConfirmSettings)(nil),            // 40: zalstore.v1.ConfirmSettings
+	(*SetClosedBucket)(nil),            // 41: zalstore.v1.SetClosedBucket
+	(*AddRevocations)(nil),             // 42: zalstore.v1.AddRevocations
+	(*JoinCells)(nil),                  // 43: zalstore.v1.JoinCells
+	(*SuspendCell)(nil),                // 44: zalstore.v1.SuspendCell
+	(*FenceMoves)(nil),                 // 45: zalstore.v1.FenceMoves
+	(*ReplaceSettings)(nil),            // 46: zalstore.v1.ReplaceSettings
+	(*PurgeBucket)(nil),                // 47: zalstore.v1.PurgeBucket
+	(*ResumeSlots)(nil),                // 48: zalstore.v1.ResumeSlots
+	(*BeginDrop)(nil),                  // 49: zalstore.v1.BeginDrop
+	(*Request)(nil),                    // 50: zalstore.v1.Request
+	(*Owner)(nil),                      // 51: zalstore.v1.Owner
+	(*Header)(nil),                     // 52: zalstore.v1.Header
+	(*Condition)(nil),                  // 53: zalstore.v1.Condition
+	(*Digests)(nil),                    // 54: zalstore.v1.Digests
+	(*ObjectLock)(nil),                 // 55: zalstore.v1.ObjectLock
+	(*ImportedChunk)(nil),              // 56: zalstore.v1.ImportedChunk
+	(*Replica)(nil),                    // 57: zalstore.v1.Replica
+	(*Conversion)(nil),                 // 58: zalstore.v1.Conversion
+	(*Vote)(nil),                       // 59: zalstore.v1.Vote
+	(*StripeVerification)(nil),         // 60: zalstore.v1.StripeVerification
+	(*DirectoryLocation)(nil),          // 61: zalstore.v1.DirectoryLocation
+	(VolumeState)(0),                   // 62: zalstore.v1.VolumeState
+	(*OwnedReplica)(nil),               // 63: zalstore.v1.OwnedReplica
+	(*Mark)(nil),                       // 64: zalstore.v1.Mark
 }
 var file_internal_protocol_commands_proto_depIdxs = []int32{
 	3,  // 0: zalstore.v1.Command.prepare:type_name -> zalstore.v1.Prepare
@@ -2537,45 +2573,47 @@ var file_internal_protocol_commands_proto_depIdxs = []int32{
 	33, // 28: zalstore.v1.Command.discard_lost_version:type_name -> zalstore.v1.DiscardLostVersion
 	34, // 29: zalstore.v1.Command.move:type_name -> zalstore.v1.MoveCommand
 	35, // 30: zalstore.v1.Command.import:type_name -> zalstore.v1.ImportCommand
-	36, // 31: zalstore.v1.Command.update_cell_record:type_name -> zalstore.v1.UpdateCellRecord
-	37, // 32: zalstore.v1.Command.deliver_setting:type_name -> zalstore.v1.DeliverSetting
-	38, // 33: zalstore.v1.Command.confirm_settings:type_name -> zalstore.v1.ConfirmSettings
-	39, // 34: zalstore.v1.Command.set_closed_bucket:type_name -> zalstore.v1.SetClosedBucket
-	40, // 35: zalstore.v1.Command.add_revocations:type_name -> zalstore.v1.AddRevocations
-	41, // 36: zalstore.v1.Command.join_cells:type_name -> zalstore.v1.JoinCells
-	42, // 37: zalstore.v1.Command.suspend_cell:type_name -> zalstore.v1.SuspendCell
-	43, // 38: zalstore.v1.Command.fence_moves:type_name -> zalstore.v1.FenceMoves
-	44, // 39: zalstore.v1.Command.replace_settings:type_name -> zalstore.v1.ReplaceSettings
-	45, // 40: zalstore.v1.Command.purge_bucket:type_name -> zalstore.v1.PurgeBucket
-	46, // 41: zalstore.v1.Command.resume_slots:type_name -> zalstore.v1.ResumeSlots
-	47, // 42: zalstore.v1.Command.begin_drop:type_name -> zalstore.v1.BeginDrop
-	48, // 43: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
-	49, // 44: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
-	50, // 45: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
-	51, // 46: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
-	52, // 47: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
-	53, // 48: zalstore.v1.ChunkWrite.lock:type_name -> zalstore.v1.ObjectLock
-	54, // 49: zalstore.v1.ChunkWrite.import:type_name -> zalstore.v1.ImportedChunk
-	2,  // 50: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
-	55, // 51: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
-	56, // 52: zalstore.v1.Prepare.conversion:type_name -> zalstore.v1.Conversion
-	57, // 53: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
-	48, // 54: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
-	58, // 55: zalstore.v1.Commit.verification:type_name -> zalstore.v1.StripeVerification
-	59, // 56: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
-	60, // 57: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
-	61, // 58: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
-	62, // 59: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
-	62, // 60: zalstore.v1.RecordBackup.mark:type_name -> zalstore.v1.Mark
-	0,  // 61: zalstore.v1.ScanProgress.scan:type_name -> zalstore.v1.Scan
-	20, // 62: zalstore.v1.ScanProgress.cursor:type_name -> zalstore.v1.ScanPosition
-	21, // 63: zalstore.v1.ScanProgress.jobs:type_name -> zalstore.v1.ScanJobProgress
-	20, // 64: zalstore.v1.ScanJobProgress.end:type_name -> zalstore.v1.ScanPosition
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	36, // 31: zalstore.v1.Command.set_notification_target:type_name -> zalstore.v1.SetNotificationTarget
+	37, // 32: zalstore.v1.Command.advance_notification_cursors:type_name -> zalstore.v1.AdvanceNotificationCursors
+	38, // 33: zalstore.v1.Command.update_cell_record:type_name -> zalstore.v1.UpdateCellRecord
+	39, // 34: zalstore.v1.Command.deliver_setting:type_name -> zalstore.v1.DeliverSetting
+	40, // 35: zalstore.v1.Command.confirm_settings:type_name -> zalstore.v1.ConfirmSettings
+	41, // 36: zalstore.v1.Command.set_closed_bucket:type_name -> zalstore.v1.SetClosedBucket
+	42, // 37: zalstore.v1.Command.add_revocations:type_name -> zalstore.v1.AddRevocations
+	43, // 38: zalstore.v1.Command.join_cells:type_name -> zalstore.v1.JoinCells
+	44, // 39: zalstore.v1.Command.suspend_cell:type_name -> zalstore.v1.SuspendCell
+	45, // 40: zalstore.v1.Command.fence_moves:type_name -> zalstore.v1.FenceMoves
+	46, // 41: zalstore.v1.Command.replace_settings:type_name -> zalstore.v1.ReplaceSettings
+	47, // 42: zalstore.v1.Command.purge_bucket:type_name -> zalstore.v1.PurgeBucket
+	48, // 43: zalstore.v1.Command.resume_slots:type_name -> zalstore.v1.ResumeSlots
+	49, // 44: zalstore.v1.Command.begin_drop:type_name -> zalstore.v1.BeginDrop
+	50, // 45: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
+	51, // 46: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
+	52, // 47: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
+	53, // 48: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
+	54, // 49: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
+	55, // 50: zalstore.v1.ChunkWrite.lock:type_name -> zalstore.v1.ObjectLock
+	56, // 51: zalstore.v1.ChunkWrite.import:type_name -> zalstore.v1.ImportedChunk
+	2,  // 52: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
+	57, // 53: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
+	58, // 54: zalstore.v1.Prepare.conversion:type_name -> zalstore.v1.Conversion
+	59, // 55: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
+	50, // 56: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
+	60, // 57: zalstore.v1.Commit.verification:type_name -> zalstore.v1.StripeVerification
+	61, // 58: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
+	62, // 59: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
+	63, // 60: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
+	64, // 61: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
+	64, // 62: zalstore.v1.RecordBackup.mark:type_name -> zalstore.v1.Mark
+	0,  // 63: zalstore.v1.ScanProgress.scan:type_name -> zalstore.v1.Scan
+	20, // 64: zalstore.v1.ScanProgress.cursor:type_name -> zalstore.v1.ScanPosition
+	21, // 65: zalstore.v1.ScanProgress.jobs:type_name -> zalstore.v1.ScanJobProgress
+	20, // 66: zalstore.v1.ScanJobProgress.end:type_name -> zalstore.v1.ScanPosition
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_commands_proto_init() }
@@ -2588,6 +2626,7 @@ func file_internal_protocol_commands_proto_init() {
 	file_internal_protocol_lifecycle_proto_init()
 	file_internal_protocol_moves_proto_init()
 	file_internal_protocol_mutations_proto_init()
+	file_internal_protocol_notifications_proto_init()
 	file_internal_protocol_object_lock_proto_init()
 	file_internal_protocol_stripes_proto_init()
 	file_internal_protocol_types_proto_init()
@@ -2623,6 +2662,8 @@ func file_internal_protocol_commands_proto_init() {
 		(*Command_DiscardLostVersion)(nil),
 		(*Command_Move)(nil),
 		(*Command_Import)(nil),
+		(*Command_SetNotificationTarget)(nil),
+		(*Command_AdvanceNotificationCursors)(nil),
 		(*Command_UpdateCellRecord)(nil),
 		(*Command_DeliverSetting)(nil),
 		(*Command_ConfirmSettings)(nil),

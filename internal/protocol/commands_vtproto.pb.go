@@ -319,6 +319,24 @@ func (m *Command_Import) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_SetNotificationTarget) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_SetNotificationTarget)(nil)
+	}
+	r := new(Command_SetNotificationTarget)
+	r.SetNotificationTarget = m.SetNotificationTarget.CloneVT()
+	return r
+}
+
+func (m *Command_AdvanceNotificationCursors) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_AdvanceNotificationCursors)(nil)
+	}
+	r := new(Command_AdvanceNotificationCursors)
+	r.AdvanceNotificationCursors = m.AdvanceNotificationCursors.CloneVT()
+	return r
+}
+
 func (m *Command_UpdateCellRecord) CloneVT() isCommand_Operation {
 	if m == nil {
 		return (*Command_UpdateCellRecord)(nil)
@@ -1959,6 +1977,56 @@ func (this *Command_BeginDrop) EqualVT(thatIface isCommand_Operation) bool {
 	return true
 }
 
+func (this *Command_SetNotificationTarget) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_SetNotificationTarget)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetNotificationTarget, that.SetNotificationTarget; p != q {
+		if p == nil {
+			p = &SetNotificationTarget{}
+		}
+		if q == nil {
+			q = &SetNotificationTarget{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_AdvanceNotificationCursors) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_AdvanceNotificationCursors)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.AdvanceNotificationCursors, that.AdvanceNotificationCursors; p != q {
+		if p == nil {
+			p = &AdvanceNotificationCursors{}
+		}
+		if q == nil {
+			q = &AdvanceNotificationCursors{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Command_ResumeRemovals) EqualVT(thatIface isCommand_Operation) bool {
 	that, ok := thatIface.(*Command_ResumeRemovals)
 	if !ok {
@@ -3534,6 +3602,48 @@ func (m *Command_BeginDrop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xba
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_SetNotificationTarget) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_SetNotificationTarget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetNotificationTarget != nil {
+		size, err := m.SetNotificationTarget.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_AdvanceNotificationCursors) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_AdvanceNotificationCursors) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.AdvanceNotificationCursors != nil {
+		size, err := m.AdvanceNotificationCursors.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x8a
 	}
 	return len(dAtA) - i, nil
 }
@@ -5405,6 +5515,30 @@ func (m *Command_BeginDrop) SizeVT() (n int) {
 	_ = l
 	if m.BeginDrop != nil {
 		l = m.BeginDrop.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_SetNotificationTarget) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetNotificationTarget != nil {
+		l = m.SetNotificationTarget.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_AdvanceNotificationCursors) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AdvanceNotificationCursors != nil {
+		l = m.AdvanceNotificationCursors.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -7643,6 +7777,88 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &Command_BeginDrop{BeginDrop: v}
+			}
+			iNdEx = postIndex
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetNotificationTarget", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_SetNotificationTarget); ok {
+				if err := oneof.SetNotificationTarget.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SetNotificationTarget{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_SetNotificationTarget{SetNotificationTarget: v}
+			}
+			iNdEx = postIndex
+		case 161:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdvanceNotificationCursors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_AdvanceNotificationCursors); ok {
+				if err := oneof.AdvanceNotificationCursors.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AdvanceNotificationCursors{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_AdvanceNotificationCursors{AdvanceNotificationCursors: v}
 			}
 			iNdEx = postIndex
 		case 170:

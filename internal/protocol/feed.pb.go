@@ -262,6 +262,10 @@ type Feed struct {
 	// Those of the last FEED_BARRIER before start, and before end.
 	StartBarriers []*FeedBarrier `protobuf:"bytes,10,rep,name=start_barriers,json=startBarriers,proto3" json:"start_barriers,omitempty"`
 	EndBarriers   []*FeedBarrier `protobuf:"bytes,11,rep,name=end_barriers,json=endBarriers,proto3" json:"end_barriers,omitempty"`
+	// One for each target of the bucket's notification rules, in order of name. None precedes start.
+	Cursors []*NotificationCursor `protobuf:"bytes,160,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// The notification rules have created the feed, and it ends with them.
+	IsImplicit    bool `protobuf:"varint,161,opt,name=is_implicit,json=isImplicit,proto3" json:"is_implicit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +377,20 @@ func (x *Feed) GetEndBarriers() []*FeedBarrier {
 	return nil
 }
 
+func (x *Feed) GetCursors() []*NotificationCursor {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+func (x *Feed) GetIsImplicit() bool {
+	if x != nil {
+		return x.IsImplicit
+	}
+	return false
+}
+
 // FeedEvent is one change of a key.
 type FeedEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -383,8 +401,9 @@ type FeedEvent struct {
 	UnixMs  int64   `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	LogTime int64   `protobuf:"varint,4,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
 	// Of the position that follows the event.
-	Digest        uint32         `protobuf:"fixed32,5,opt,name=digest,proto3" json:"digest,omitempty"`
-	Barriers      []*FeedBarrier `protobuf:"bytes,6,rep,name=barriers,proto3" json:"barriers,omitempty"`
+	Digest        uint32             `protobuf:"fixed32,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	Barriers      []*FeedBarrier     `protobuf:"bytes,6,rep,name=barriers,proto3" json:"barriers,omitempty"`
+	Notification  *EventNotification `protobuf:"bytes,160,opt,name=notification,proto3" json:"notification,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +476,13 @@ func (x *FeedEvent) GetDigest() uint32 {
 func (x *FeedEvent) GetBarriers() []*FeedBarrier {
 	if x != nil {
 		return x.Barriers
+	}
+	return nil
+}
+
+func (x *FeedEvent) GetNotification() *EventNotification {
+	if x != nil {
+		return x.Notification
 	}
 	return nil
 }
@@ -720,7 +746,7 @@ var File_internal_protocol_feed_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/protocol/feed.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/types.proto\"n\n" +
+	"\x1cinternal/protocol/feed.proto\x12\vzalstore.v1\x1a*internal/protocol/notification_rules.proto\x1a\x1dinternal/protocol/types.proto\"n\n" +
 	"\n" +
 	"EnableFeed\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12+\n" +
@@ -730,7 +756,7 @@ const file_internal_protocol_feed_proto_rawDesc = "" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"B\n" +
 	"\fFeedPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\aR\x06digest\"\xc3\x03\n" +
+	"\x06digest\x18\x02 \x01(\aR\x06digest\"\xa1\x04\n" +
 	"\x04Feed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\x12\x1b\n" +
@@ -744,14 +770,18 @@ const file_internal_protocol_feed_proto_rawDesc = "" +
 	"\torigin_id\x18\t \x01(\x04R\boriginId\x12?\n" +
 	"\x0estart_barriers\x18\n" +
 	" \x03(\v2\x18.zalstore.v1.FeedBarrierR\rstartBarriers\x12;\n" +
-	"\fend_barriers\x18\v \x03(\v2\x18.zalstore.v1.FeedBarrierR\vendBarriers\"\xea\x01\n" +
+	"\fend_barriers\x18\v \x03(\v2\x18.zalstore.v1.FeedBarrierR\vendBarriers\x12:\n" +
+	"\acursors\x18\xa0\x01 \x03(\v2\x1f.zalstore.v1.NotificationCursorR\acursors\x12 \n" +
+	"\vis_implicit\x18\xa1\x01 \x01(\bR\n" +
+	"isImplicit\"\xaf\x02\n" +
 	"\tFeedEvent\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.zalstore.v1.FeedEventKindR\x04kind\x12+\n" +
 	"\x06object\x18\x02 \x01(\v2\x13.zalstore.v1.ObjectR\x06object\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x19\n" +
 	"\blog_time\x18\x04 \x01(\x03R\alogTime\x12\x16\n" +
 	"\x06digest\x18\x05 \x01(\aR\x06digest\x124\n" +
-	"\bbarriers\x18\x06 \x03(\v2\x18.zalstore.v1.FeedBarrierR\bbarriers\"X\n" +
+	"\bbarriers\x18\x06 \x03(\v2\x18.zalstore.v1.FeedBarrierR\bbarriers\x12C\n" +
+	"\fnotification\x18\xa0\x01 \x01(\v2\x1e.zalstore.v1.EventNotificationR\fnotification\"X\n" +
 	"\vFeedBarrier\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.zalstore.v1.FeedPositionR\bposition\"\xd8\x02\n" +
@@ -797,37 +827,41 @@ func file_internal_protocol_feed_proto_rawDescGZIP() []byte {
 var file_internal_protocol_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_protocol_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_protocol_feed_proto_goTypes = []any{
-	(FeedEventKind)(0),       // 0: zalstore.v1.FeedEventKind
-	(*EnableFeed)(nil),       // 1: zalstore.v1.EnableFeed
-	(*DisableFeed)(nil),      // 2: zalstore.v1.DisableFeed
-	(*FeedPosition)(nil),     // 3: zalstore.v1.FeedPosition
-	(*Feed)(nil),             // 4: zalstore.v1.Feed
-	(*FeedEvent)(nil),        // 5: zalstore.v1.FeedEvent
-	(*FeedBarrier)(nil),      // 6: zalstore.v1.FeedBarrier
-	(*ReadFeedRequest)(nil),  // 7: zalstore.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil), // 8: zalstore.v1.ReadFeedResponse
-	(*Object)(nil),           // 9: zalstore.v1.Object
-	(*Mark)(nil),             // 10: zalstore.v1.Mark
+	(FeedEventKind)(0),         // 0: zalstore.v1.FeedEventKind
+	(*EnableFeed)(nil),         // 1: zalstore.v1.EnableFeed
+	(*DisableFeed)(nil),        // 2: zalstore.v1.DisableFeed
+	(*FeedPosition)(nil),       // 3: zalstore.v1.FeedPosition
+	(*Feed)(nil),               // 4: zalstore.v1.Feed
+	(*FeedEvent)(nil),          // 5: zalstore.v1.FeedEvent
+	(*FeedBarrier)(nil),        // 6: zalstore.v1.FeedBarrier
+	(*ReadFeedRequest)(nil),    // 7: zalstore.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),   // 8: zalstore.v1.ReadFeedResponse
+	(*NotificationCursor)(nil), // 9: zalstore.v1.NotificationCursor
+	(*Object)(nil),             // 10: zalstore.v1.Object
+	(*EventNotification)(nil),  // 11: zalstore.v1.EventNotification
+	(*Mark)(nil),               // 12: zalstore.v1.Mark
 }
 var file_internal_protocol_feed_proto_depIdxs = []int32{
 	3,  // 0: zalstore.v1.Feed.start:type_name -> zalstore.v1.FeedPosition
 	3,  // 1: zalstore.v1.Feed.end:type_name -> zalstore.v1.FeedPosition
 	6,  // 2: zalstore.v1.Feed.start_barriers:type_name -> zalstore.v1.FeedBarrier
 	6,  // 3: zalstore.v1.Feed.end_barriers:type_name -> zalstore.v1.FeedBarrier
-	0,  // 4: zalstore.v1.FeedEvent.kind:type_name -> zalstore.v1.FeedEventKind
-	9,  // 5: zalstore.v1.FeedEvent.object:type_name -> zalstore.v1.Object
-	6,  // 6: zalstore.v1.FeedEvent.barriers:type_name -> zalstore.v1.FeedBarrier
-	3,  // 7: zalstore.v1.FeedBarrier.position:type_name -> zalstore.v1.FeedPosition
-	3,  // 8: zalstore.v1.ReadFeedRequest.position:type_name -> zalstore.v1.FeedPosition
-	10, // 9: zalstore.v1.ReadFeedRequest.mark:type_name -> zalstore.v1.Mark
-	4,  // 10: zalstore.v1.ReadFeedResponse.feed:type_name -> zalstore.v1.Feed
-	5,  // 11: zalstore.v1.ReadFeedResponse.events:type_name -> zalstore.v1.FeedEvent
-	10, // 12: zalstore.v1.ReadFeedResponse.mark:type_name -> zalstore.v1.Mark
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 4: zalstore.v1.Feed.cursors:type_name -> zalstore.v1.NotificationCursor
+	0,  // 5: zalstore.v1.FeedEvent.kind:type_name -> zalstore.v1.FeedEventKind
+	10, // 6: zalstore.v1.FeedEvent.object:type_name -> zalstore.v1.Object
+	6,  // 7: zalstore.v1.FeedEvent.barriers:type_name -> zalstore.v1.FeedBarrier
+	11, // 8: zalstore.v1.FeedEvent.notification:type_name -> zalstore.v1.EventNotification
+	3,  // 9: zalstore.v1.FeedBarrier.position:type_name -> zalstore.v1.FeedPosition
+	3,  // 10: zalstore.v1.ReadFeedRequest.position:type_name -> zalstore.v1.FeedPosition
+	12, // 11: zalstore.v1.ReadFeedRequest.mark:type_name -> zalstore.v1.Mark
+	4,  // 12: zalstore.v1.ReadFeedResponse.feed:type_name -> zalstore.v1.Feed
+	5,  // 13: zalstore.v1.ReadFeedResponse.events:type_name -> zalstore.v1.FeedEvent
+	12, // 14: zalstore.v1.ReadFeedResponse.mark:type_name -> zalstore.v1.Mark
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_feed_proto_init() }
@@ -835,6 +869,7 @@ func file_internal_protocol_feed_proto_init() {
 	if File_internal_protocol_feed_proto != nil {
 		return
 	}
+	file_internal_protocol_notification_rules_proto_init()
 	file_internal_protocol_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

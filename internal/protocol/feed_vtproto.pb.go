@@ -88,6 +88,7 @@ func (m *Feed) CloneVT() *Feed {
 	r.RemovedBytes = m.RemovedBytes
 	r.TrimLogTime = m.TrimLogTime
 	r.OriginId = m.OriginId
+	r.IsImplicit = m.IsImplicit
 	if rhs := m.StartBarriers; rhs != nil {
 		tmpContainer := make([]*FeedBarrier, len(rhs))
 		for k, v := range rhs {
@@ -101,6 +102,13 @@ func (m *Feed) CloneVT() *Feed {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.EndBarriers = tmpContainer
+	}
+	if rhs := m.Cursors; rhs != nil {
+		tmpContainer := make([]*NotificationCursor, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Cursors = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -123,6 +131,7 @@ func (m *FeedEvent) CloneVT() *FeedEvent {
 	r.UnixMs = m.UnixMs
 	r.LogTime = m.LogTime
 	r.Digest = m.Digest
+	r.Notification = m.Notification.CloneVT()
 	if rhs := m.Barriers; rhs != nil {
 		tmpContainer := make([]*FeedBarrier, len(rhs))
 		for k, v := range rhs {
@@ -349,6 +358,26 @@ func (this *Feed) EqualVT(that *Feed) bool {
 			}
 		}
 	}
+	if len(this.Cursors) != len(that.Cursors) {
+		return false
+	}
+	for i, vx := range this.Cursors {
+		vy := that.Cursors[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &NotificationCursor{}
+			}
+			if q == nil {
+				q = &NotificationCursor{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.IsImplicit != that.IsImplicit {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -396,6 +425,9 @@ func (this *FeedEvent) EqualVT(that *FeedEvent) bool {
 				return false
 			}
 		}
+	}
+	if !this.Notification.EqualVT(that.Notification) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -684,6 +716,32 @@ func (m *Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsImplicit {
+		i--
+		if m.IsImplicit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.Cursors) > 0 {
+		for iNdEx := len(m.Cursors) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Cursors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if len(m.EndBarriers) > 0 {
 		for iNdEx := len(m.EndBarriers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.EndBarriers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -795,6 +853,18 @@ func (m *FeedEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Notification != nil {
+		size, err := m.Notification.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x82
 	}
 	if len(m.Barriers) > 0 {
 		for iNdEx := len(m.Barriers) - 1; iNdEx >= 0; iNdEx-- {
@@ -1167,6 +1237,15 @@ func (m *Feed) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Cursors) > 0 {
+		for _, e := range m.Cursors {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsImplicit {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1198,6 +1277,10 @@ func (m *FeedEvent) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Notification != nil {
+		l = m.Notification.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1880,6 +1963,60 @@ func (m *Feed) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cursors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cursors = append(m.Cursors, &NotificationCursor{})
+			if err := m.Cursors[len(m.Cursors)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsImplicit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsImplicit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2065,6 +2202,42 @@ func (m *FeedEvent) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Barriers = append(m.Barriers, &FeedBarrier{})
 			if err := m.Barriers[len(m.Barriers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Notification", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Notification == nil {
+				m.Notification = &EventNotification{}
+			}
+			if err := m.Notification.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

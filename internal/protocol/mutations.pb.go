@@ -55,6 +55,7 @@ type Mutation struct {
 	//	*Mutation_EnableFeed
 	//	*Mutation_DisableFeed
 	//	*Mutation_SetLifecycle
+	//	*Mutation_SetBucketNotifications
 	Operation isMutation_Operation `protobuf_oneof:"operation"`
 	// The version from which a copy has read. It is only stored with the outcome.
 	SourceVersionId string `protobuf:"bytes,100,opt,name=source_version_id,json=sourceVersionId,proto3" json:"source_version_id,omitempty"`
@@ -358,6 +359,15 @@ func (x *Mutation) GetSetLifecycle() *SetLifecycle {
 	return nil
 }
 
+func (x *Mutation) GetSetBucketNotifications() *SetBucketNotifications {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_SetBucketNotifications); ok {
+			return x.SetBucketNotifications
+		}
+	}
+	return nil
+}
+
 func (x *Mutation) GetSourceVersionId() string {
 	if x != nil {
 		return x.SourceVersionId
@@ -481,6 +491,10 @@ type Mutation_SetLifecycle struct {
 	SetLifecycle *SetLifecycle `protobuf:"bytes,60,opt,name=set_lifecycle,json=setLifecycle,proto3,oneof"`
 }
 
+type Mutation_SetBucketNotifications struct {
+	SetBucketNotifications *SetBucketNotifications `protobuf:"bytes,160,opt,name=set_bucket_notifications,json=setBucketNotifications,proto3,oneof"`
+}
+
 func (*Mutation_CreateBucket) isMutation_Operation() {}
 
 func (*Mutation_DeleteBucket) isMutation_Operation() {}
@@ -536,6 +550,8 @@ func (*Mutation_EnableFeed) isMutation_Operation() {}
 func (*Mutation_DisableFeed) isMutation_Operation() {}
 
 func (*Mutation_SetLifecycle) isMutation_Operation() {}
+
+func (*Mutation_SetBucketNotifications) isMutation_Operation() {}
 
 // Outcome is the result of applying a command. A repeated request gets its first outcome.
 type Outcome struct {
@@ -1885,7 +1901,7 @@ var File_internal_protocol_mutations_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/mutations.proto\x12\vzalstore.v1\x1a)internal/protocol/bucket_attributes.proto\x1a\x1cinternal/protocol/feed.proto\x1a!internal/protocol/lifecycle.proto\x1a#internal/protocol/object_lock.proto\x1a\x1dinternal/protocol/types.proto\"\xab\x10\n" +
+	"!internal/protocol/mutations.proto\x12\vzalstore.v1\x1a)internal/protocol/bucket_attributes.proto\x1a\x1cinternal/protocol/feed.proto\x1a!internal/protocol/lifecycle.proto\x1a*internal/protocol/notification_rules.proto\x1a#internal/protocol/object_lock.proto\x1a\x1dinternal/protocol/types.proto\"\x8d\x11\n" +
 	"\bMutation\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.zalstore.v1.RequestR\arequest\x12@\n" +
 	"\rcreate_bucket\x18\x02 \x01(\v2\x19.zalstore.v1.CreateBucketH\x00R\fcreateBucket\x12@\n" +
@@ -1921,7 +1937,8 @@ const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"\venable_feed\x18( \x01(\v2\x17.zalstore.v1.EnableFeedH\x00R\n" +
 	"enableFeed\x12=\n" +
 	"\fdisable_feed\x18) \x01(\v2\x18.zalstore.v1.DisableFeedH\x00R\vdisableFeed\x12@\n" +
-	"\rset_lifecycle\x18< \x01(\v2\x19.zalstore.v1.SetLifecycleH\x00R\fsetLifecycle\x12*\n" +
+	"\rset_lifecycle\x18< \x01(\v2\x19.zalstore.v1.SetLifecycleH\x00R\fsetLifecycle\x12`\n" +
+	"\x18set_bucket_notifications\x18\xa0\x01 \x01(\v2#.zalstore.v1.SetBucketNotificationsH\x00R\x16setBucketNotifications\x12*\n" +
 	"\x11source_version_id\x18d \x01(\tR\x0fsourceVersionIdB\v\n" +
 	"\toperation\"\xb7\x03\n" +
 	"\aOutcome\x12%\n" +
@@ -2037,50 +2054,51 @@ func file_internal_protocol_mutations_proto_rawDescGZIP() []byte {
 
 var file_internal_protocol_mutations_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_protocol_mutations_proto_goTypes = []any{
-	(*Mutation)(nil),             // 0: zalstore.v1.Mutation
-	(*Outcome)(nil),              // 1: zalstore.v1.Outcome
-	(*CreateBucket)(nil),         // 2: zalstore.v1.CreateBucket
-	(*DeleteBucket)(nil),         // 3: zalstore.v1.DeleteBucket
-	(*SetBucketCORS)(nil),        // 4: zalstore.v1.SetBucketCORS
-	(*SetBucketPolicy)(nil),      // 5: zalstore.v1.SetBucketPolicy
-	(*SetBucketVersioning)(nil),  // 6: zalstore.v1.SetBucketVersioning
-	(*PutEmptyObject)(nil),       // 7: zalstore.v1.PutEmptyObject
-	(*DeleteObject)(nil),         // 8: zalstore.v1.DeleteObject
-	(*DeleteVersion)(nil),        // 9: zalstore.v1.DeleteVersion
-	(*SetObjectTags)(nil),        // 10: zalstore.v1.SetObjectTags
-	(*UploadReference)(nil),      // 11: zalstore.v1.UploadReference
-	(*CreateUpload)(nil),         // 12: zalstore.v1.CreateUpload
-	(*BeginPart)(nil),            // 13: zalstore.v1.BeginPart
-	(*RenewLease)(nil),           // 14: zalstore.v1.RenewLease
-	(*FinishPart)(nil),           // 15: zalstore.v1.FinishPart
-	(*AbortPart)(nil),            // 16: zalstore.v1.AbortPart
-	(*CompleteUpload)(nil),       // 17: zalstore.v1.CompleteUpload
-	(*AbortUpload)(nil),          // 18: zalstore.v1.AbortUpload
-	(*CreateAccessKey)(nil),      // 19: zalstore.v1.CreateAccessKey
-	(*RevokeAccessKey)(nil),      // 20: zalstore.v1.RevokeAccessKey
-	(*RefuseRequest)(nil),        // 21: zalstore.v1.RefuseRequest
-	(*Request)(nil),              // 22: zalstore.v1.Request
-	(*SetBucketTags)(nil),        // 23: zalstore.v1.SetBucketTags
-	(*SetPublicAccessBlock)(nil), // 24: zalstore.v1.SetPublicAccessBlock
-	(*SetBucketEncryption)(nil),  // 25: zalstore.v1.SetBucketEncryption
-	(*SetOwnershipControls)(nil), // 26: zalstore.v1.SetOwnershipControls
-	(*SetBucketLock)(nil),        // 27: zalstore.v1.SetBucketLock
-	(*SetObjectLock)(nil),        // 28: zalstore.v1.SetObjectLock
-	(*EnableFeed)(nil),           // 29: zalstore.v1.EnableFeed
-	(*DisableFeed)(nil),          // 30: zalstore.v1.DisableFeed
-	(*SetLifecycle)(nil),         // 31: zalstore.v1.SetLifecycle
-	(Code)(0),                    // 32: zalstore.v1.Code
-	(*Object)(nil),               // 33: zalstore.v1.Object
-	(*Volume)(nil),               // 34: zalstore.v1.Volume
-	(*BucketTag)(nil),            // 35: zalstore.v1.BucketTag
-	(*BucketPolicy)(nil),         // 36: zalstore.v1.BucketPolicy
-	(Versioning)(0),              // 37: zalstore.v1.Versioning
-	(*Digests)(nil),              // 38: zalstore.v1.Digests
-	(*Header)(nil),               // 39: zalstore.v1.Header
-	(*Condition)(nil),            // 40: zalstore.v1.Condition
-	(*ObjectLock)(nil),           // 41: zalstore.v1.ObjectLock
-	(*Upload)(nil),               // 42: zalstore.v1.Upload
-	(*AccessKey)(nil),            // 43: zalstore.v1.AccessKey
+	(*Mutation)(nil),               // 0: zalstore.v1.Mutation
+	(*Outcome)(nil),                // 1: zalstore.v1.Outcome
+	(*CreateBucket)(nil),           // 2: zalstore.v1.CreateBucket
+	(*DeleteBucket)(nil),           // 3: zalstore.v1.DeleteBucket
+	(*SetBucketCORS)(nil),          // 4: zalstore.v1.SetBucketCORS
+	(*SetBucketPolicy)(nil),        // 5: zalstore.v1.SetBucketPolicy
+	(*SetBucketVersioning)(nil),    // 6: zalstore.v1.SetBucketVersioning
+	(*PutEmptyObject)(nil),         // 7: zalstore.v1.PutEmptyObject
+	(*DeleteObject)(nil),           // 8: zalstore.v1.DeleteObject
+	(*DeleteVersion)(nil),          // 9: zalstore.v1.DeleteVersion
+	(*SetObjectTags)(nil),          // 10: zalstore.v1.SetObjectTags
+	(*UploadReference)(nil),        // 11: zalstore.v1.UploadReference
+	(*CreateUpload)(nil),           // 12: zalstore.v1.CreateUpload
+	(*BeginPart)(nil),              // 13: zalstore.v1.BeginPart
+	(*RenewLease)(nil),             // 14: zalstore.v1.RenewLease
+	(*FinishPart)(nil),             // 15: zalstore.v1.FinishPart
+	(*AbortPart)(nil),              // 16: zalstore.v1.AbortPart
+	(*CompleteUpload)(nil),         // 17: zalstore.v1.CompleteUpload
+	(*AbortUpload)(nil),            // 18: zalstore.v1.AbortUpload
+	(*CreateAccessKey)(nil),        // 19: zalstore.v1.CreateAccessKey
+	(*RevokeAccessKey)(nil),        // 20: zalstore.v1.RevokeAccessKey
+	(*RefuseRequest)(nil),          // 21: zalstore.v1.RefuseRequest
+	(*Request)(nil),                // 22: zalstore.v1.Request
+	(*SetBucketTags)(nil),          // 23: zalstore.v1.SetBucketTags
+	(*SetPublicAccessBlock)(nil),   // 24: zalstore.v1.SetPublicAccessBlock
+	(*SetBucketEncryption)(nil),    // 25: zalstore.v1.SetBucketEncryption
+	(*SetOwnershipControls)(nil),   // 26: zalstore.v1.SetOwnershipControls
+	(*SetBucketLock)(nil),          // 27: zalstore.v1.SetBucketLock
+	(*SetObjectLock)(nil),          // 28: zalstore.v1.SetObjectLock
+	(*EnableFeed)(nil),             // 29: zalstore.v1.EnableFeed
+	(*DisableFeed)(nil),            // 30: zalstore.v1.DisableFeed
+	(*SetLifecycle)(nil),           // 31: zalstore.v1.SetLifecycle
+	(*SetBucketNotifications)(nil), // 32: zalstore.v1.SetBucketNotifications
+	(Code)(0),                      // 33: zalstore.v1.Code
+	(*Object)(nil),                 // 34: zalstore.v1.Object
+	(*Volume)(nil),                 // 35: zalstore.v1.Volume
+	(*BucketTag)(nil),              // 36: zalstore.v1.BucketTag
+	(*BucketPolicy)(nil),           // 37: zalstore.v1.BucketPolicy
+	(Versioning)(0),                // 38: zalstore.v1.Versioning
+	(*Digests)(nil),                // 39: zalstore.v1.Digests
+	(*Header)(nil),                 // 40: zalstore.v1.Header
+	(*Condition)(nil),              // 41: zalstore.v1.Condition
+	(*ObjectLock)(nil),             // 42: zalstore.v1.ObjectLock
+	(*Upload)(nil),                 // 43: zalstore.v1.Upload
+	(*AccessKey)(nil),              // 44: zalstore.v1.AccessKey
 }
 var file_internal_protocol_mutations_proto_depIdxs = []int32{
 	22, // 0: zalstore.v1.Mutation.request:type_name -> zalstore.v1.Request
@@ -2112,35 +2130,36 @@ var file_internal_protocol_mutations_proto_depIdxs = []int32{
 	29, // 26: zalstore.v1.Mutation.enable_feed:type_name -> zalstore.v1.EnableFeed
 	30, // 27: zalstore.v1.Mutation.disable_feed:type_name -> zalstore.v1.DisableFeed
 	31, // 28: zalstore.v1.Mutation.set_lifecycle:type_name -> zalstore.v1.SetLifecycle
-	32, // 29: zalstore.v1.Outcome.code:type_name -> zalstore.v1.Code
-	33, // 30: zalstore.v1.Outcome.object:type_name -> zalstore.v1.Object
-	34, // 31: zalstore.v1.Outcome.volume:type_name -> zalstore.v1.Volume
-	35, // 32: zalstore.v1.CreateBucket.tags:type_name -> zalstore.v1.BucketTag
-	36, // 33: zalstore.v1.SetBucketPolicy.policy:type_name -> zalstore.v1.BucketPolicy
-	37, // 34: zalstore.v1.SetBucketVersioning.versioning:type_name -> zalstore.v1.Versioning
-	38, // 35: zalstore.v1.PutEmptyObject.digests:type_name -> zalstore.v1.Digests
-	39, // 36: zalstore.v1.PutEmptyObject.headers:type_name -> zalstore.v1.Header
-	40, // 37: zalstore.v1.PutEmptyObject.condition:type_name -> zalstore.v1.Condition
-	41, // 38: zalstore.v1.PutEmptyObject.lock:type_name -> zalstore.v1.ObjectLock
-	40, // 39: zalstore.v1.DeleteObject.condition:type_name -> zalstore.v1.Condition
-	40, // 40: zalstore.v1.DeleteVersion.condition:type_name -> zalstore.v1.Condition
-	42, // 41: zalstore.v1.CreateUpload.upload:type_name -> zalstore.v1.Upload
-	11, // 42: zalstore.v1.BeginPart.upload:type_name -> zalstore.v1.UploadReference
-	11, // 43: zalstore.v1.RenewLease.upload:type_name -> zalstore.v1.UploadReference
-	11, // 44: zalstore.v1.FinishPart.upload:type_name -> zalstore.v1.UploadReference
-	38, // 45: zalstore.v1.FinishPart.digests:type_name -> zalstore.v1.Digests
-	11, // 46: zalstore.v1.AbortPart.upload:type_name -> zalstore.v1.UploadReference
-	11, // 47: zalstore.v1.CompleteUpload.upload:type_name -> zalstore.v1.UploadReference
-	38, // 48: zalstore.v1.CompleteUpload.digests:type_name -> zalstore.v1.Digests
-	40, // 49: zalstore.v1.CompleteUpload.condition:type_name -> zalstore.v1.Condition
-	11, // 50: zalstore.v1.AbortUpload.upload:type_name -> zalstore.v1.UploadReference
-	43, // 51: zalstore.v1.CreateAccessKey.access_key:type_name -> zalstore.v1.AccessKey
-	32, // 52: zalstore.v1.RefuseRequest.code:type_name -> zalstore.v1.Code
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	32, // 29: zalstore.v1.Mutation.set_bucket_notifications:type_name -> zalstore.v1.SetBucketNotifications
+	33, // 30: zalstore.v1.Outcome.code:type_name -> zalstore.v1.Code
+	34, // 31: zalstore.v1.Outcome.object:type_name -> zalstore.v1.Object
+	35, // 32: zalstore.v1.Outcome.volume:type_name -> zalstore.v1.Volume
+	36, // 33: zalstore.v1.CreateBucket.tags:type_name -> zalstore.v1.BucketTag
+	37, // 34: zalstore.v1.SetBucketPolicy.policy:type_name -> zalstore.v1.BucketPolicy
+	38, // 35: zalstore.v1.SetBucketVersioning.versioning:type_name -> zalstore.v1.Versioning
+	39, // 36: zalstore.v1.PutEmptyObject.digests:type_name -> zalstore.v1.Digests
+	40, // 37: zalstore.v1.PutEmptyObject.headers:type_name -> zalstore.v1.Header
+	41, // 38: zalstore.v1.PutEmptyObject.condition:type_name -> zalstore.v1.Condition
+	42, // 39: zalstore.v1.PutEmptyObject.lock:type_name -> zalstore.v1.ObjectLock
+	41, // 40: zalstore.v1.DeleteObject.condition:type_name -> zalstore.v1.Condition
+	41, // 41: zalstore.v1.DeleteVersion.condition:type_name -> zalstore.v1.Condition
+	43, // 42: zalstore.v1.CreateUpload.upload:type_name -> zalstore.v1.Upload
+	11, // 43: zalstore.v1.BeginPart.upload:type_name -> zalstore.v1.UploadReference
+	11, // 44: zalstore.v1.RenewLease.upload:type_name -> zalstore.v1.UploadReference
+	11, // 45: zalstore.v1.FinishPart.upload:type_name -> zalstore.v1.UploadReference
+	39, // 46: zalstore.v1.FinishPart.digests:type_name -> zalstore.v1.Digests
+	11, // 47: zalstore.v1.AbortPart.upload:type_name -> zalstore.v1.UploadReference
+	11, // 48: zalstore.v1.CompleteUpload.upload:type_name -> zalstore.v1.UploadReference
+	39, // 49: zalstore.v1.CompleteUpload.digests:type_name -> zalstore.v1.Digests
+	41, // 50: zalstore.v1.CompleteUpload.condition:type_name -> zalstore.v1.Condition
+	11, // 51: zalstore.v1.AbortUpload.upload:type_name -> zalstore.v1.UploadReference
+	44, // 52: zalstore.v1.CreateAccessKey.access_key:type_name -> zalstore.v1.AccessKey
+	33, // 53: zalstore.v1.RefuseRequest.code:type_name -> zalstore.v1.Code
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_mutations_proto_init() }
@@ -2151,6 +2170,7 @@ func file_internal_protocol_mutations_proto_init() {
 	file_internal_protocol_bucket_attributes_proto_init()
 	file_internal_protocol_feed_proto_init()
 	file_internal_protocol_lifecycle_proto_init()
+	file_internal_protocol_notification_rules_proto_init()
 	file_internal_protocol_object_lock_proto_init()
 	file_internal_protocol_types_proto_init()
 	file_internal_protocol_mutations_proto_msgTypes[0].OneofWrappers = []any{
@@ -2182,6 +2202,7 @@ func file_internal_protocol_mutations_proto_init() {
 		(*Mutation_EnableFeed)(nil),
 		(*Mutation_DisableFeed)(nil),
 		(*Mutation_SetLifecycle)(nil),
+		(*Mutation_SetBucketNotifications)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

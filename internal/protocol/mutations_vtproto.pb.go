@@ -293,6 +293,15 @@ func (m *Mutation_SetLifecycle) CloneVT() isMutation_Operation {
 	return r
 }
 
+func (m *Mutation_SetBucketNotifications) CloneVT() isMutation_Operation {
+	if m == nil {
+		return (*Mutation_SetBucketNotifications)(nil)
+	}
+	r := new(Mutation_SetBucketNotifications)
+	r.SetBucketNotifications = m.SetBucketNotifications.CloneVT()
+	return r
+}
+
 func (m *Outcome) CloneVT() *Outcome {
 	if m == nil {
 		return (*Outcome)(nil)
@@ -1293,6 +1302,31 @@ func (this *Mutation_SetLifecycle) EqualVT(thatIface isMutation_Operation) bool 
 		}
 		if q == nil {
 			q = &SetLifecycle{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Mutation_SetBucketNotifications) EqualVT(thatIface isMutation_Operation) bool {
+	that, ok := thatIface.(*Mutation_SetBucketNotifications)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetBucketNotifications, that.SetBucketNotifications; p != q {
+		if p == nil {
+			p = &SetBucketNotifications{}
+		}
+		if q == nil {
+			q = &SetBucketNotifications{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2517,6 +2551,27 @@ func (m *Mutation_SetLifecycle) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Mutation_SetBucketNotifications) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Mutation_SetBucketNotifications) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetBucketNotifications != nil {
+		size, err := m.SetBucketNotifications.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x82
 	}
 	return len(dAtA) - i, nil
 }
@@ -4177,6 +4232,18 @@ func (m *Mutation_SetLifecycle) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Mutation_SetBucketNotifications) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetBucketNotifications != nil {
+		l = m.SetBucketNotifications.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Mutation_SetBucketLock) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5716,6 +5783,47 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.SourceVersionId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetBucketNotifications", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Mutation_SetBucketNotifications); ok {
+				if err := oneof.SetBucketNotifications.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SetBucketNotifications{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Mutation_SetBucketNotifications{SetBucketNotifications: v}
+			}
 			iNdEx = postIndex
 		case 170:
 			if wireType != 2 {

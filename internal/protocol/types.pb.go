@@ -85,7 +85,8 @@ const (
 	// The feed has discarded events that followed the cursor.
 	Code_CURSOR_EXPIRED Code = 61
 	// The cursor belongs to another cluster, feed or history.
-	Code_FEED_REPLACED Code = 62
+	Code_FEED_REPLACED    Code = 62
+	Code_TARGET_NOT_FOUND Code = 160
 	// The peer does not serve the method, and the call had no effect.
 	Code_UNIMPLEMENTED Code = 64
 	// The cluster's version is too low to serve clients, or it has no root key for a put. The call had no effect.
@@ -149,6 +150,7 @@ var (
 		60:  "FEED_NOT_FOUND",
 		61:  "CURSOR_EXPIRED",
 		62:  "FEED_REPLACED",
+		160: "TARGET_NOT_FOUND",
 		64:  "UNIMPLEMENTED",
 		65:  "RAISE_REQUIRED",
 		100: "WRONG_CELL",
@@ -201,6 +203,7 @@ var (
 		"FEED_NOT_FOUND":           60,
 		"CURSOR_EXPIRED":           61,
 		"FEED_REPLACED":            62,
+		"TARGET_NOT_FOUND":         160,
 		"UNIMPLEMENTED":            64,
 		"RAISE_REQUIRED":           65,
 		"WRONG_CELL":               100,
@@ -408,6 +411,7 @@ type Request struct {
 	// later deadline. The outcome is kept for IdempotencyRetention instead of until the deadline.
 	HasIdempotencyToken bool           `protobuf:"varint,3,opt,name=has_idempotency_token,json=hasIdempotencyToken,proto3" json:"has_idempotency_token,omitempty"`
 	SupportedVersion    ClusterVersion `protobuf:"varint,4,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	Origin              WriteOrigin    `protobuf:"varint,160,opt,name=origin,proto3,enum=zalstore.v1.WriteOrigin" json:"origin,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -468,6 +472,13 @@ func (x *Request) GetSupportedVersion() ClusterVersion {
 		return x.SupportedVersion
 	}
 	return 0
+}
+
+func (x *Request) GetOrigin() WriteOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return WriteOrigin_ORIGIN_DIRECT
 }
 
 // Owner names the one metadata row that stores a chunk's replica names: the object row if upload_id is 0, else the
@@ -1621,7 +1632,8 @@ type Bucket struct {
 	Versioning Versioning   `protobuf:"varint,6,opt,name=versioning,proto3,enum=zalstore.v1.Versioning" json:"versioning,omitempty"`
 	Lock       *BucketLock  `protobuf:"bytes,170,opt,name=lock,proto3" json:"lock,omitempty"`
 	// The settings revision that created the bucket, or 0 if the cluster had no cell list (R32).
-	CreationRevision uint64 `protobuf:"varint,140,opt,name=creation_revision,json=creationRevision,proto3" json:"creation_revision,omitempty"`
+	CreationRevision uint64               `protobuf:"varint,140,opt,name=creation_revision,json=creationRevision,proto3" json:"creation_revision,omitempty"`
+	Notifications    *BucketNotifications `protobuf:"bytes,160,opt,name=notifications,proto3" json:"notifications,omitempty"`
 	// In ascending order of key.
 	Tags              []*BucketTag       `protobuf:"bytes,193,rep,name=tags,proto3" json:"tags,omitempty"`
 	PublicAccessBlock *PublicAccessBlock `protobuf:"bytes,194,opt,name=public_access_block,json=publicAccessBlock,proto3" json:"public_access_block,omitempty"`
@@ -1716,6 +1728,13 @@ func (x *Bucket) GetCreationRevision() uint64 {
 		return x.CreationRevision
 	}
 	return 0
+}
+
+func (x *Bucket) GetNotifications() *BucketNotifications {
+	if x != nil {
+		return x.Notifications
+	}
+	return nil
 }
 
 func (x *Bucket) GetTags() []*BucketTag {
@@ -2724,12 +2743,13 @@ var File_internal_protocol_types_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_types_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/types.proto\x12\vzalstore.v1\x1a)internal/protocol/bucket_attributes.proto\x1a#internal/protocol/object_lock.proto\"\xa6\x01\n" +
+	"\x1dinternal/protocol/types.proto\x12\vzalstore.v1\x1a)internal/protocol/bucket_attributes.proto\x1a*internal/protocol/notification_rules.proto\x1a#internal/protocol/object_lock.proto\"\xd9\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\x11deadline_log_time\x18\x02 \x01(\x03R\x0fdeadlineLogTime\x122\n" +
 	"\x15has_idempotency_token\x18\x03 \x01(\bR\x13hasIdempotencyToken\x12+\n" +
-	"\x11supported_version\x18\x04 \x01(\rR\x10supportedVersion\"\xda\x01\n" +
+	"\x11supported_version\x18\x04 \x01(\rR\x10supportedVersion\x121\n" +
+	"\x06origin\x18\xa0\x01 \x01(\x0e2\x18.zalstore.v1.WriteOriginR\x06origin\"\xda\x01\n" +
 	"\x05Owner\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
@@ -2835,7 +2855,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x0fchanged_unix_ms\x18\x16 \x01(\x03R\rchangedUnixMs\x12\x1a\n" +
 	"\brevision\x18\x17 \x01(\x06R\brevision\x12/\n" +
 	"\x14absent_since_unix_ms\x18\x1a \x01(\x03R\x11absentSinceUnixMs\x12$\n" +
-	"\x0ehidden_unix_ms\x18\x1b \x03(\x03R\fhiddenUnixMsJ\x04\b\x18\x10\x19J\x04\b\x19\x10\x1a\"\xe4\x04\n" +
+	"\x0ehidden_unix_ms\x18\x1b \x03(\x03R\fhiddenUnixMsJ\x04\b\x18\x10\x19J\x04\b\x19\x10\x1a\"\xad\x05\n" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12-\n" +
@@ -2846,7 +2866,8 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"versioning\x18\x06 \x01(\x0e2\x17.zalstore.v1.VersioningR\n" +
 	"versioning\x12,\n" +
 	"\x04lock\x18\xaa\x01 \x01(\v2\x17.zalstore.v1.BucketLockR\x04lock\x12,\n" +
-	"\x11creation_revision\x18\x8c\x01 \x01(\x04R\x10creationRevision\x12+\n" +
+	"\x11creation_revision\x18\x8c\x01 \x01(\x04R\x10creationRevision\x12G\n" +
+	"\rnotifications\x18\xa0\x01 \x01(\v2 .zalstore.v1.BucketNotificationsR\rnotifications\x12+\n" +
 	"\x04tags\x18\xc1\x01 \x03(\v2\x16.zalstore.v1.BucketTagR\x04tags\x12O\n" +
 	"\x13public_access_block\x18\xc2\x01 \x01(\v2\x1e.zalstore.v1.PublicAccessBlockR\x11publicAccessBlock\x12>\n" +
 	"\n" +
@@ -2939,7 +2960,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"free_bytes\x18\x02 \x01(\x04R\tfreeBytes\x12\x1f\n" +
 	"\vinode_count\x18\x03 \x01(\x04R\n" +
 	"inodeCount\x12(\n" +
-	"\x10free_inode_count\x18\x04 \x01(\x04R\x0efreeInodeCount*\x81\b\n" +
+	"\x10free_inode_count\x18\x04 \x01(\x04R\x0efreeInodeCount*\x98\b\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bINTERNAL\x10\x01\x12\x14\n" +
@@ -2986,7 +3007,8 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x10ROOT_KEY_MISSING\x103\x12\x12\n" +
 	"\x0eFEED_NOT_FOUND\x10<\x12\x12\n" +
 	"\x0eCURSOR_EXPIRED\x10=\x12\x11\n" +
-	"\rFEED_REPLACED\x10>\x12\x11\n" +
+	"\rFEED_REPLACED\x10>\x12\x15\n" +
+	"\x10TARGET_NOT_FOUND\x10\xa0\x01\x12\x11\n" +
 	"\rUNIMPLEMENTED\x10@\x12\x12\n" +
 	"\x0eRAISE_REQUIRED\x10A\x12\x0e\n" +
 	"\n" +
@@ -3027,74 +3049,78 @@ func file_internal_protocol_types_proto_rawDescGZIP() []byte {
 var file_internal_protocol_types_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_internal_protocol_types_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_protocol_types_proto_goTypes = []any{
-	(Code)(0),                 // 0: zalstore.v1.Code
-	(Versioning)(0),           // 1: zalstore.v1.Versioning
-	(VolumeState)(0),          // 2: zalstore.v1.VolumeState
-	(MarkState)(0),            // 3: zalstore.v1.MarkState
-	(*Request)(nil),           // 4: zalstore.v1.Request
-	(*Owner)(nil),             // 5: zalstore.v1.Owner
-	(*Fragment)(nil),          // 6: zalstore.v1.Fragment
-	(*Stripe)(nil),            // 7: zalstore.v1.Stripe
-	(*StripeCounts)(nil),      // 8: zalstore.v1.StripeCounts
-	(*ShapeCount)(nil),        // 9: zalstore.v1.ShapeCount
-	(*Replica)(nil),           // 10: zalstore.v1.Replica
-	(*OwnedReplica)(nil),      // 11: zalstore.v1.OwnedReplica
-	(*Chunk)(nil),             // 12: zalstore.v1.Chunk
-	(*Vote)(nil),              // 13: zalstore.v1.Vote
-	(*Condition)(nil),         // 14: zalstore.v1.Condition
-	(*Header)(nil),            // 15: zalstore.v1.Header
-	(*Digests)(nil),           // 16: zalstore.v1.Digests
-	(*Object)(nil),            // 17: zalstore.v1.Object
-	(*Bucket)(nil),            // 18: zalstore.v1.Bucket
-	(*BucketUsage)(nil),       // 19: zalstore.v1.BucketUsage
-	(*BucketPolicy)(nil),      // 20: zalstore.v1.BucketPolicy
-	(*Upload)(nil),            // 21: zalstore.v1.Upload
-	(*Part)(nil),              // 22: zalstore.v1.Part
-	(*Grant)(nil),             // 23: zalstore.v1.Grant
-	(*AccessKey)(nil),         // 24: zalstore.v1.AccessKey
-	(*Mark)(nil),              // 25: zalstore.v1.Mark
-	(*Volume)(nil),            // 26: zalstore.v1.Volume
-	(*DirectoryLocation)(nil), // 27: zalstore.v1.DirectoryLocation
-	(*SharedChunks)(nil),      // 28: zalstore.v1.SharedChunks
-	(*RepairSettings)(nil),    // 29: zalstore.v1.RepairSettings
-	(*FileSystemUsage)(nil),   // 30: zalstore.v1.FileSystemUsage
-	(*ObjectLock)(nil),        // 31: zalstore.v1.ObjectLock
-	(*BucketLock)(nil),        // 32: zalstore.v1.BucketLock
-	(*BucketTag)(nil),         // 33: zalstore.v1.BucketTag
-	(*PublicAccessBlock)(nil), // 34: zalstore.v1.PublicAccessBlock
-	(*BucketEncryption)(nil),  // 35: zalstore.v1.BucketEncryption
+	(Code)(0),                   // 0: zalstore.v1.Code
+	(Versioning)(0),             // 1: zalstore.v1.Versioning
+	(VolumeState)(0),            // 2: zalstore.v1.VolumeState
+	(MarkState)(0),              // 3: zalstore.v1.MarkState
+	(*Request)(nil),             // 4: zalstore.v1.Request
+	(*Owner)(nil),               // 5: zalstore.v1.Owner
+	(*Fragment)(nil),            // 6: zalstore.v1.Fragment
+	(*Stripe)(nil),              // 7: zalstore.v1.Stripe
+	(*StripeCounts)(nil),        // 8: zalstore.v1.StripeCounts
+	(*ShapeCount)(nil),          // 9: zalstore.v1.ShapeCount
+	(*Replica)(nil),             // 10: zalstore.v1.Replica
+	(*OwnedReplica)(nil),        // 11: zalstore.v1.OwnedReplica
+	(*Chunk)(nil),               // 12: zalstore.v1.Chunk
+	(*Vote)(nil),                // 13: zalstore.v1.Vote
+	(*Condition)(nil),           // 14: zalstore.v1.Condition
+	(*Header)(nil),              // 15: zalstore.v1.Header
+	(*Digests)(nil),             // 16: zalstore.v1.Digests
+	(*Object)(nil),              // 17: zalstore.v1.Object
+	(*Bucket)(nil),              // 18: zalstore.v1.Bucket
+	(*BucketUsage)(nil),         // 19: zalstore.v1.BucketUsage
+	(*BucketPolicy)(nil),        // 20: zalstore.v1.BucketPolicy
+	(*Upload)(nil),              // 21: zalstore.v1.Upload
+	(*Part)(nil),                // 22: zalstore.v1.Part
+	(*Grant)(nil),               // 23: zalstore.v1.Grant
+	(*AccessKey)(nil),           // 24: zalstore.v1.AccessKey
+	(*Mark)(nil),                // 25: zalstore.v1.Mark
+	(*Volume)(nil),              // 26: zalstore.v1.Volume
+	(*DirectoryLocation)(nil),   // 27: zalstore.v1.DirectoryLocation
+	(*SharedChunks)(nil),        // 28: zalstore.v1.SharedChunks
+	(*RepairSettings)(nil),      // 29: zalstore.v1.RepairSettings
+	(*FileSystemUsage)(nil),     // 30: zalstore.v1.FileSystemUsage
+	(WriteOrigin)(0),            // 31: zalstore.v1.WriteOrigin
+	(*ObjectLock)(nil),          // 32: zalstore.v1.ObjectLock
+	(*BucketLock)(nil),          // 33: zalstore.v1.BucketLock
+	(*BucketNotifications)(nil), // 34: zalstore.v1.BucketNotifications
+	(*BucketTag)(nil),           // 35: zalstore.v1.BucketTag
+	(*PublicAccessBlock)(nil),   // 36: zalstore.v1.PublicAccessBlock
+	(*BucketEncryption)(nil),    // 37: zalstore.v1.BucketEncryption
 }
 var file_internal_protocol_types_proto_depIdxs = []int32{
-	6,  // 0: zalstore.v1.Owner.fragment:type_name -> zalstore.v1.Fragment
-	10, // 1: zalstore.v1.Stripe.former_replicas:type_name -> zalstore.v1.Replica
-	9,  // 2: zalstore.v1.StripeCounts.shapes:type_name -> zalstore.v1.ShapeCount
-	5,  // 3: zalstore.v1.OwnedReplica.owner:type_name -> zalstore.v1.Owner
-	10, // 4: zalstore.v1.Chunk.replicas:type_name -> zalstore.v1.Replica
-	5,  // 5: zalstore.v1.Chunk.owner:type_name -> zalstore.v1.Owner
-	7,  // 6: zalstore.v1.Chunk.stripe:type_name -> zalstore.v1.Stripe
-	16, // 7: zalstore.v1.Object.digests:type_name -> zalstore.v1.Digests
-	15, // 8: zalstore.v1.Object.headers:type_name -> zalstore.v1.Header
-	31, // 9: zalstore.v1.Object.lock:type_name -> zalstore.v1.ObjectLock
-	20, // 10: zalstore.v1.Bucket.policy:type_name -> zalstore.v1.BucketPolicy
-	19, // 11: zalstore.v1.Bucket.usage:type_name -> zalstore.v1.BucketUsage
-	1,  // 12: zalstore.v1.Bucket.versioning:type_name -> zalstore.v1.Versioning
-	32, // 13: zalstore.v1.Bucket.lock:type_name -> zalstore.v1.BucketLock
-	33, // 14: zalstore.v1.Bucket.tags:type_name -> zalstore.v1.BucketTag
-	34, // 15: zalstore.v1.Bucket.public_access_block:type_name -> zalstore.v1.PublicAccessBlock
-	35, // 16: zalstore.v1.Bucket.encryption:type_name -> zalstore.v1.BucketEncryption
-	15, // 17: zalstore.v1.Upload.headers:type_name -> zalstore.v1.Header
-	14, // 18: zalstore.v1.Upload.condition:type_name -> zalstore.v1.Condition
-	31, // 19: zalstore.v1.Upload.lock:type_name -> zalstore.v1.ObjectLock
-	16, // 20: zalstore.v1.Part.digests:type_name -> zalstore.v1.Digests
-	23, // 21: zalstore.v1.AccessKey.grants:type_name -> zalstore.v1.Grant
-	2,  // 22: zalstore.v1.Volume.state:type_name -> zalstore.v1.VolumeState
-	3,  // 23: zalstore.v1.Volume.mark_state:type_name -> zalstore.v1.MarkState
-	27, // 24: zalstore.v1.Volume.location:type_name -> zalstore.v1.DirectoryLocation
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	31, // 0: zalstore.v1.Request.origin:type_name -> zalstore.v1.WriteOrigin
+	6,  // 1: zalstore.v1.Owner.fragment:type_name -> zalstore.v1.Fragment
+	10, // 2: zalstore.v1.Stripe.former_replicas:type_name -> zalstore.v1.Replica
+	9,  // 3: zalstore.v1.StripeCounts.shapes:type_name -> zalstore.v1.ShapeCount
+	5,  // 4: zalstore.v1.OwnedReplica.owner:type_name -> zalstore.v1.Owner
+	10, // 5: zalstore.v1.Chunk.replicas:type_name -> zalstore.v1.Replica
+	5,  // 6: zalstore.v1.Chunk.owner:type_name -> zalstore.v1.Owner
+	7,  // 7: zalstore.v1.Chunk.stripe:type_name -> zalstore.v1.Stripe
+	16, // 8: zalstore.v1.Object.digests:type_name -> zalstore.v1.Digests
+	15, // 9: zalstore.v1.Object.headers:type_name -> zalstore.v1.Header
+	32, // 10: zalstore.v1.Object.lock:type_name -> zalstore.v1.ObjectLock
+	20, // 11: zalstore.v1.Bucket.policy:type_name -> zalstore.v1.BucketPolicy
+	19, // 12: zalstore.v1.Bucket.usage:type_name -> zalstore.v1.BucketUsage
+	1,  // 13: zalstore.v1.Bucket.versioning:type_name -> zalstore.v1.Versioning
+	33, // 14: zalstore.v1.Bucket.lock:type_name -> zalstore.v1.BucketLock
+	34, // 15: zalstore.v1.Bucket.notifications:type_name -> zalstore.v1.BucketNotifications
+	35, // 16: zalstore.v1.Bucket.tags:type_name -> zalstore.v1.BucketTag
+	36, // 17: zalstore.v1.Bucket.public_access_block:type_name -> zalstore.v1.PublicAccessBlock
+	37, // 18: zalstore.v1.Bucket.encryption:type_name -> zalstore.v1.BucketEncryption
+	15, // 19: zalstore.v1.Upload.headers:type_name -> zalstore.v1.Header
+	14, // 20: zalstore.v1.Upload.condition:type_name -> zalstore.v1.Condition
+	32, // 21: zalstore.v1.Upload.lock:type_name -> zalstore.v1.ObjectLock
+	16, // 22: zalstore.v1.Part.digests:type_name -> zalstore.v1.Digests
+	23, // 23: zalstore.v1.AccessKey.grants:type_name -> zalstore.v1.Grant
+	2,  // 24: zalstore.v1.Volume.state:type_name -> zalstore.v1.VolumeState
+	3,  // 25: zalstore.v1.Volume.mark_state:type_name -> zalstore.v1.MarkState
+	27, // 26: zalstore.v1.Volume.location:type_name -> zalstore.v1.DirectoryLocation
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_types_proto_init() }
@@ -3103,6 +3129,7 @@ func file_internal_protocol_types_proto_init() {
 		return
 	}
 	file_internal_protocol_bucket_attributes_proto_init()
+	file_internal_protocol_notification_rules_proto_init()
 	file_internal_protocol_object_lock_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -30,6 +30,7 @@ func (m *Request) CloneVT() *Request {
 	r.DeadlineLogTime = m.DeadlineLogTime
 	r.HasIdempotencyToken = m.HasIdempotencyToken
 	r.SupportedVersion = m.SupportedVersion
+	r.Origin = m.Origin
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -386,6 +387,7 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.Versioning = m.Versioning
 	r.Lock = m.Lock.CloneVT()
 	r.CreationRevision = m.CreationRevision
+	r.Notifications = m.Notifications.CloneVT()
 	r.PublicAccessBlock = m.PublicAccessBlock.CloneVT()
 	r.Encryption = m.Encryption.CloneVT()
 	r.LacksOwnershipControls = m.LacksOwnershipControls
@@ -707,6 +709,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.SupportedVersion != that.SupportedVersion {
+		return false
+	}
+	if this.Origin != that.Origin {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1250,6 +1255,9 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 	if this.CreationRevision != that.CreationRevision {
 		return false
 	}
+	if !this.Notifications.EqualVT(that.Notifications) {
+		return false
+	}
 	if !this.Lock.EqualVT(that.Lock) {
 		return false
 	}
@@ -1733,6 +1741,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Origin != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Origin))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.SupportedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
@@ -2841,6 +2856,18 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.Notifications != nil {
+		size, err := m.Notifications.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.CreationRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreationRevision))
 		i--
@@ -3837,6 +3864,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.SupportedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
 	}
+	if m.Origin != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Origin))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4264,6 +4294,10 @@ func (m *Bucket) SizeVT() (n int) {
 	}
 	if m.CreationRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreationRevision))
+	}
+	if m.Notifications != nil {
+		l = m.Notifications.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Lock != nil {
 		l = m.Lock.SizeVT()
@@ -4743,6 +4777,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SupportedVersion |= ClusterVersion(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			m.Origin = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Origin |= WriteOrigin(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7423,6 +7476,42 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Notifications", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Notifications == nil {
+				m.Notifications = &BucketNotifications{}
+			}
+			if err := m.Notifications.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lock", wireType)

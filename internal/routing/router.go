@@ -64,6 +64,8 @@ type Router struct {
 	// electionTime is when the router last saw one term succeed another, or nil.
 	electionTime atomic.Pointer[time.Time]
 
+	// clusterVersion comes from the same view as volumes.
+	clusterVersion atomic.Uint32
 	// writeWindow is the time.Duration in the latest reply to Begin.
 	writeWindow atomic.Int64
 

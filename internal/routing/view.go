@@ -47,6 +47,11 @@ type VolumeTable struct {
 	slowCoordinatorAddresses []string
 }
 
+// GetClusterVersion returns the version in the latest view, which may precede a raise, or 0 before the first.
+func (r *Router) GetClusterVersion() protocol.ClusterVersion {
+	return protocol.ClusterVersion(r.clusterVersion.Load())
+}
+
 // GetVolumes returns the latest volume table.
 func (r *Router) GetVolumes() *VolumeTable {
 	return r.volumes.Load()
@@ -113,6 +118,7 @@ func (r *Router) observeReply(address string, view *protocol.View, volumes *Volu
 	if isFromLeader || !r.clock.Load().isFresh() {
 		r.volumes.Store(volumes)
 		r.observeCellView(view)
+		r.clusterVersion.Store(uint32(view.ClusterVersion))
 	}
 	r.observeGroup(view, isFromLeader)
 	if isFromLeader && r.leader.Load().relay != nil {

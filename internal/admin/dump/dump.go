@@ -3,6 +3,7 @@ package dump
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,6 +20,7 @@ import (
 	"github.com/zalvora/zalstore/internal/consensus/witness"
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/volume"
 )
@@ -130,6 +132,10 @@ func dumpLog(fs vfs.FS, directory string, output io.Writer) error {
 		if setting := command.GetSetRootKey(); setting != nil {
 			setting.RootKey = nil
 		}
+		if target := command.GetSetNotificationTarget().GetTarget(); target != nil {
+			target.Secret = nil
+		}
+		state.RemoveSecretSettings(cmp.Or(command.GetDeliverSetting().GetPage(), command.GetReplaceSettings().GetPage()))
 		return json.Marshal(protocol.JSONMessage{Message: &command})
 	})
 }

@@ -108,6 +108,8 @@ var cellChecks = []Check{
 	{SeverityWarning, describeRetention, "ZalstoreReplicasRetained", "Recover writes after a restore"},
 	{SeverityWarning, describePausedConversion, "ZalstoreConversionStalled", "Objects are not converted"},
 	{SeverityWarning, describeFailedConversion, "ZalstoreConversionStalled", "Objects are not converted"},
+	{SeverityWarning, describeLaggingNotifications, "ZalstoreNotificationsLagging", "Notifications lag"},
+	{SeverityWarning, describeNotificationBacklogs, "ZalstoreNotificationBacklogHigh", "Notifications lag"},
 	{SeverityWarning, describeSuspendedLifecycles, "ZalstoreLifecyclesSuspended", "Lifecycle rules are suspended"},
 	{SeverityWarning, describeSuspendedRemovals, "ZalstoreRemovalsSuspended", "Removals are suspended"},
 	{SeverityWarning, describeWaitingLifecycles, "ZalstoreNodeDown", "Cold start"},

@@ -3,7 +3,6 @@ package health
 import (
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -59,10 +58,7 @@ func describeGateways(r *Report, describe func(GatewayReport) string) string {
 			lines = append(lines, "gateway "+gateway.Name+" "+line)
 		}
 	}
-	if omittedCount := len(lines) - 3; omittedCount > 0 {
-		lines = append(lines[:3], fmt.Sprintf("and %d more", omittedCount))
-	}
-	return strings.Join(lines, "; ")
+	return joinFirstLines(lines)
 }
 
 func describeFailedGateways(r *Report) string {

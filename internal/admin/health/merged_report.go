@@ -61,6 +61,10 @@ func (r *Report) addCell(cell *CellReport, report *Report) {
 		volume.Cell = &cell.Number
 		r.Volumes = append(r.Volumes, volume)
 	}
+	for _, cursor := range report.Notifications {
+		cursor.Cell = &cell.Number
+		r.Notifications = append(r.Notifications, cursor)
+	}
 	r.Gateways = append(r.Gateways, report.Gateways...)
 	r.SuspendedLifecycles = slices.Compact(slices.Sorted(slices.Values(
 		append(r.SuspendedLifecycles, report.SuspendedLifecycles...))))

@@ -34,6 +34,8 @@ type Report struct {
 	// BackupAgeSeconds counts from the formation of the cluster unless HasBackup. It is 0 at cluster version 0.
 	BackupAgeSeconds int64 `json:"backup_age_seconds"`
 	HasBackup        bool  `json:"has_backup"`
+	// Notifications has an element for each cell, bucket and target.
+	Notifications []NotificationReport `json:"notifications,omitempty"`
 	// SuspendedLifecycles names the buckets whose lifecycle rules are suspended.
 	SuspendedLifecycles []string `json:"suspended_lifecycles,omitempty"`
 	// SuspendedRemovals names the buckets with Object Lock in which no version can be removed.
@@ -256,6 +258,9 @@ func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) 
 		if volume.State != StateLost {
 			report.Usage.Add(volume.Usage)
 		}
+	}
+	for _, cursor := range status.Notifications {
+		report.Notifications = append(report.Notifications, newNotificationReport(cursor))
 	}
 	report.Gateways = []GatewayReport{}
 	for _, gateway := range status.Gateways {

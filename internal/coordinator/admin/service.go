@@ -9,6 +9,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/coordinator/notifications"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/coordinator/statecheck"
@@ -20,15 +21,16 @@ import (
 
 // Service serves the administrative methods during one leader term.
 type Service struct {
-	Node         *consensus.Node
-	Store        *metadata.Store
-	StateChecker *statecheck.Checker
-	Liveness     *liveness.Tracker
-	Proposer     *proposer.Proposer
-	Repair       *repair.Manager
-	Counter      *repair.Counter
-	Transactions *txn.Manager
-	Client       *rpc.Client
+	Node          *consensus.Node
+	Store         *metadata.Store
+	StateChecker  *statecheck.Checker
+	Liveness      *liveness.Tracker
+	Proposer      *proposer.Proposer
+	Repair        *repair.Manager
+	Counter       *repair.Counter
+	Transactions  *txn.Manager
+	Notifications *notifications.Service
+	Client        *rpc.Client
 	// ListRefusedRegistrations returns ClusterStatus.RefusedRegistrations.
 	ListRefusedRegistrations func() []string
 	// ListUncheckedVolumes returns the names of the volumes whose marks the leader has yet to check.

@@ -49,6 +49,7 @@ func (s *Service) GetStatus(ctx context.Context, _ *protocol.Empty) (*protocol.C
 		slices.ContainsFunc(s.Liveness.ListCurrentHeartbeats(), (*protocol.Heartbeat).GetHasLostMark) {
 		status.UncheckedVolumes = s.ListUncheckedVolumes()
 	}
+	status.Notifications = s.Notifications.ListStatuses()
 	status.RefusedRegistrations = s.ListRefusedRegistrations()
 	status.FailureDomainCount = uint32(volumes.Domains.Count())
 	backupAge, hasBackup := s.Store.GetBackupAge(group.LogTime)

@@ -124,6 +124,8 @@ type State struct {
 	SuspendedLifecycleCount uint64 `protobuf:"varint,91,opt,name=suspended_lifecycle_count,json=suspendedLifecycleCount,proto3" json:"suspended_lifecycle_count,omitempty"`
 	// The earliest date of an entry since the raise, or 0.
 	EarliestUnixMs int64 `protobuf:"varint,92,opt,name=earliest_unix_ms,json=earliestUnixMs,proto3" json:"earliest_unix_ms,omitempty"`
+	// EventNotification.epoch while there is no cell list. It rises to the Unix time in milliseconds.
+	SequencerEpoch uint64 `protobuf:"varint,160,opt,name=sequencer_epoch,json=sequencerEpoch,proto3" json:"sequencer_epoch,omitempty"`
 	// Absent unless the cell takes part in a move.
 	Move          *protocol.Move `protobuf:"bytes,100,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -366,6 +368,13 @@ func (x *State) GetSuspendedLifecycleCount() uint64 {
 func (x *State) GetEarliestUnixMs() int64 {
 	if x != nil {
 		return x.EarliestUnixMs
+	}
+	return 0
+}
+
+func (x *State) GetSequencerEpoch() uint64 {
+	if x != nil {
+		return x.SequencerEpoch
 	}
 	return 0
 }
@@ -1208,7 +1217,7 @@ var File_internal_metadata_metadatapb_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\n" +
-	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a internal/protocol/commands.proto\x1a\x1dinternal/protocol/moves.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xa0\n" +
+	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a internal/protocol/commands.proto\x1a\x1dinternal/protocol/moves.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xca\n" +
 	"\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
@@ -1242,7 +1251,8 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x11last_plaintext_id\x18@ \x01(\x04R\x0flastPlaintextId\x12-\n" +
 	"\x12lifecycle_revision\x18Z \x01(\x04R\x11lifecycleRevision\x12:\n" +
 	"\x19suspended_lifecycle_count\x18[ \x01(\x04R\x17suspendedLifecycleCount\x12(\n" +
-	"\x10earliest_unix_ms\x18\\ \x01(\x03R\x0eearliestUnixMs\x12%\n" +
+	"\x10earliest_unix_ms\x18\\ \x01(\x03R\x0eearliestUnixMs\x12(\n" +
+	"\x0fsequencer_epoch\x18\xa0\x01 \x01(\x04R\x0esequencerEpoch\x12%\n" +
 	"\x04move\x18d \x01(\v2\x11.zalstore.v1.MoveR\x04move\"5\n" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +

@@ -52,6 +52,7 @@ func (m *State) CloneVT() *State {
 	r.LifecycleRevision = m.LifecycleRevision
 	r.SuspendedLifecycleCount = m.SuspendedLifecycleCount
 	r.EarliestUnixMs = m.EarliestUnixMs
+	r.SequencerEpoch = m.SequencerEpoch
 	r.Move = m.Move.CloneVT()
 	if rhs := m.Group; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -484,6 +485,9 @@ func (this *State) EqualVT(that *State) bool {
 		return false
 	}
 	if !this.Move.EqualVT(that.Move) {
+		return false
+	}
+	if this.SequencerEpoch != that.SequencerEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -947,6 +951,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SequencerEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SequencerEpoch))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Move != nil {
 		size, err := m.Move.MarshalToSizedBufferVT(dAtA[:i])
@@ -2017,6 +2028,9 @@ func (m *State) SizeVT() (n int) {
 		l = m.Move.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SequencerEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SequencerEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3043,6 +3057,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SequencerEpoch", wireType)
+			}
+			m.SequencerEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SequencerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,6 +33,8 @@ const (
 	TableRemovedDate = 'R'
 	// (bucket name, 0x00, lifecycle.ScanID) -> protocol.LifecycleProgress
 	TableLifecycleProgress = 'S'
+	// (target name) -> protocol.NotificationTarget
+	TableTarget = 'T'
 
 	// (access key ID) -> protocol.AccessKey
 	TableAccessKey = 'a'

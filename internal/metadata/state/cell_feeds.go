@@ -14,7 +14,9 @@ import (
 // keys. Barriers order the events of a key whose slot has moved.
 
 func selectSharedFeed(f *protocol.Feed) schema.Record {
-	return &protocol.Feed{OriginId: f.GetSharedID(), RetentionSeconds: f.RetentionSeconds, MaxBytes: f.MaxBytes}
+	return &protocol.Feed{
+		OriginId: f.GetSharedID(), RetentionSeconds: f.RetentionSeconds, MaxBytes: f.MaxBytes, IsImplicit: f.IsImplicit,
+	}
 }
 
 func decodeFeedSetting(bucketName string, value []byte) (installSetting, error) {
@@ -34,6 +36,7 @@ func decodeFeedSetting(bucketName string, value []byte) (installSetting, error) 
 		if m.setFeedLimits(b, next.RetentionSeconds, next.MaxBytes); b.feed.Id != next.OriginId {
 			b.feed.OriginId = next.OriginId
 		}
+		b.feed.IsImplicit = next.IsImplicit
 	}
 	limits := &protocol.EnableFeed{RetentionSeconds: next.RetentionSeconds, MaxBytes: next.MaxBytes}
 	return install, cmp.Or(err, limits.Validate())
@@ -84,6 +87,9 @@ func (m *Machine) restartFeeds() {
 		previous := b.feed.Feed
 		m.removeFeed(b)
 		m.setFeedLimits(b, previous.RetentionSeconds, previous.MaxBytes)
-		b.feed.OriginId = previous.GetSharedID()
+		b.feed.OriginId, b.feed.IsImplicit = previous.GetSharedID(), previous.IsImplicit
+	}
+	if isJoining := m.cells.List.Revision == 0; !isJoining {
+		m.reportLostHistory()
 	}
 }

@@ -52,6 +52,7 @@ func (c *Command) DescribeWrite() Write {
 }
 
 func (m *Machine) applyCommand(c *Command) *protocol.Outcome {
+	m.cause = changeCause{c.message.GetMutation().GetRequest().GetOrigin(), c.message.GetExpireByRule() != nil}
 	if mutation := c.message.GetMutation(); mutation != nil {
 		return m.applyMutation(c, mutation.Request)
 	}

@@ -230,6 +230,20 @@ var commandTable = []*operation{
 		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.SetLifecycle](settingLifecycle),
 		minVersion: protocol.ClusterVersion1, apply: (*Machine).setLifecycle, validate: validateLifecycleChange,
 	}),
+	defineCommand((*protocol.Command).GetSetNotificationTarget, rule[*protocol.SetNotificationTarget]{
+		scope: scopeSetting, settingKey: nameTargetSetting,
+		minVersion: protocol.ClusterVersion3, apply: (*Machine).setNotificationTarget, validate: validateTargetChange,
+		describeWrite: writeNoObject[*protocol.SetNotificationTarget],
+	}),
+	defineCommand((*protocol.Command).GetAdvanceNotificationCursors, rule[*protocol.AdvanceNotificationCursors]{
+		scope: scopeCell,
+		apply: (*Machine).advanceNotificationCursors, validate: validateCursorAdvance,
+		describeWrite: writeNoObject[*protocol.AdvanceNotificationCursors], minVersion: protocol.ClusterVersion3,
+	}),
+	defineMutation((*protocol.Mutation).GetSetBucketNotifications, rule[*protocol.SetBucketNotifications]{
+		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.SetBucketNotifications](SettingBucket),
+		minVersion: protocol.ClusterVersion3, apply: (*Machine).setBucketNotifications, validate: validateNotificationChange,
+	}),
 	defineMutation((*protocol.Mutation).GetEnableFeed, rule[*protocol.EnableFeed]{
 		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.EnableFeed](settingFeed),
 		minVersion: protocol.ClusterVersion1, apply: (*Machine).enableFeed, validate: (*protocol.EnableFeed).Validate,

@@ -42,6 +42,9 @@ func (m *Machine) recordEvent(b *bucket, kind protocol.FeedEventKind, key string
 		}
 	}
 	event.Object.Key = key
+	if b.Description.Notifications != nil {
+		event.Notification = m.matchNotificationRules(b, kind, key, object)
+	}
 	m.appendEvent(b, event)
 }
 
@@ -90,6 +93,7 @@ func (m *Machine) trimFeed(f *feed, maxCount int, maxBytes uint64) (removedCount
 		}
 		rows = append(rows, ChangedRow{bytes.Clone(key), bytes.Clone(value)})
 		f.Start.Sequence, f.Start.Digest = schema.ParseLastUint64(key), event.Digest
+		f.passDiscardedEvent(event)
 		if f.RemovedBytes += uint64(len(key) + len(value)); event.Kind == protocol.FeedEventKind_FEED_BARRIER {
 			f.StartBarriers = event.Barriers
 		}

@@ -41,22 +41,36 @@ func (m *Machine) enableFeed(change *protocol.EnableFeed) *protocol.Outcome {
 	if b == nil {
 		return NewBucketNotFound(change.Bucket)
 	}
-	previous := &protocol.Feed{
-		RetentionSeconds: uint32(protocol.DefaultFeedRetention.Seconds()), MaxBytes: protocol.DefaultFeedBytes,
+	if refusal := m.checkFeedFits(b, change.MaxBytes); refusal != nil {
+		return refusal
 	}
-	totalBytes := m.buckets.totalFeedLimit
+	retentionSeconds, maxBytes := b.getFeedLimits()
+	m.setFeedLimits(b, cmp.Or(change.RetentionSeconds, retentionSeconds), cmp.Or(change.MaxBytes, maxBytes))
+	b.feed.IsImplicit = false
+	return &protocol.Outcome{}
+}
+
+// getFeedLimits returns the defaults if b has no feed.
+func (b *bucket) getFeedLimits() (retentionSeconds uint32, maxBytes uint64) {
+	if b.feed == nil {
+		return uint32(protocol.DefaultFeedRetention.Seconds()), protocol.DefaultFeedBytes
+	}
+	return b.feed.RetentionSeconds, b.feed.MaxBytes
+}
+
+// checkFeedFits returns a refusal unless b may have a feed with maxBytes. 0 stands for the result of getFeedLimits.
+func (m *Machine) checkFeedFits(b *bucket, maxBytes uint64) *protocol.Outcome {
+	_, previousBytes := b.getFeedLimits()
+	totalBytes := m.buckets.totalFeedLimit + cmp.Or(maxBytes, previousBytes)
 	if b.feed != nil {
-		previous = b.feed.Feed
-		totalBytes -= previous.MaxBytes
+		totalBytes -= previousBytes
 	}
-	maxBytes := cmp.Or(change.MaxBytes, previous.MaxBytes)
-	if totalBytes += maxBytes; totalBytes > protocol.MaxTotalFeedBytes {
+	if totalBytes > protocol.MaxTotalFeedBytes {
 		return newRefusal(protocol.Code_INVALID_ARGUMENT,
 			"size limits of all feeds would add up to %d bytes, expected at most %d GiB",
 			totalBytes, protocol.MaxTotalFeedBytes>>30)
 	}
-	m.setFeedLimits(b, cmp.Or(change.RetentionSeconds, previous.RetentionSeconds), maxBytes)
-	return &protocol.Outcome{}
+	return nil
 }
 
 // setFeedLimits first creates the feed of b, unless it has one.
@@ -64,6 +78,7 @@ func (m *Machine) setFeedLimits(b *bucket, retentionSeconds uint32, maxBytes uin
 	if b.feed == nil {
 		start := &protocol.FeedPosition{Digest: uint32(m.unixMillis)}
 		b.feed = &feed{Feed: &protocol.Feed{Id: m.allocateID(), Start: start, End: start.CloneVT()}}
+		m.updateCursors(b)
 	}
 	f := m.buckets.changeFeed(b)
 	m.buckets.totalFeedLimit += maxBytes - f.MaxBytes
@@ -76,6 +91,10 @@ func (m *Machine) disableFeed(change *protocol.DisableFeed) *protocol.Outcome {
 	b := m.buckets.byName[change.Bucket]
 	if b == nil {
 		return NewBucketNotFound(change.Bucket)
+	}
+	if b.Description.Notifications != nil {
+		return newRefusal(protocol.Code_PRECONDITION_FAILED,
+			"the notifications of bucket %q need its feed: remove their configuration first", change.Bucket)
 	}
 	m.removeFeed(b)
 	return &protocol.Outcome{}

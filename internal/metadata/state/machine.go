@@ -71,6 +71,7 @@ type Machine struct {
 	logTime    int64
 	unixMillis int64
 	rowBudget  int
+	cause      changeCause
 }
 
 // Load returns a machine that is usable only if r has no error afterwards.

@@ -127,6 +127,9 @@ func (m *Machine) dismissMark(dismissal *protocol.DismissMark) *protocol.Outcome
 	if v.description.IsAhead() {
 		m.changeMarkState(v, protocol.MarkState_MARK_DISMISSED)
 		m.suspendRemovals()
+		if !m.cells.HasCellList() {
+			m.reportLostHistory() // Otherwise ResumeSlots follows.
+		}
 	}
 	if dismissal.IsRestore && v.description.MarkState == protocol.MarkState_MARK_DISMISSED {
 		m.updateVolume(v, func(description *protocol.Volume) { description.AwaitsMove = true })

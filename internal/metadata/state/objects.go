@@ -72,6 +72,7 @@ func (m *Machine) releaseContent(object *schema.ObjectRow) {
 
 func (m *Machine) putSingleChunkObject(prepare *protocol.Prepare) *protocol.Outcome {
 	write := prepare.Write
+	m.cause = changeCause{origin: write.Request.GetOrigin()}
 	object := schema.ObjectRow{Kind: schema.ObjectSingleChunk, Chunk: schema.NewChunkRow(prepare)}
 	if refusal := m.checkRequestedLock(write.Owner.Bucket, write.Lock); refusal != nil {
 		return refusal

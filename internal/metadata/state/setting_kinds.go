@@ -27,6 +27,8 @@ const (
 	settingLifecycle = 'l'
 	// (bucket name) -> protocol.Feed with its limits and its shared ID
 	settingFeed = 'n'
+	// (target name) -> protocol.NotificationTarget
+	settingTarget = 't'
 )
 
 // settingKind maps between the rows of a cell and the records of one kind.
@@ -34,6 +36,8 @@ type settingKind struct {
 	prefix byte
 	// isNamedAfterBucket makes reads of the bucket's configuration wait for the delivery of a change.
 	isNamedAfterBucket bool
+	// hasSecret keeps the values out of dumps.
+	hasSecret bool
 	// scan yields the names, from firstName on in ascending order, and the values. It may read through r only before the
 	// first one.
 	scan func(r schema.Reader, firstName string) iter.Seq2[string, []byte]
@@ -49,7 +53,7 @@ type installSetting func(m *Machine, isCommanded bool)
 // settingKinds is in ascending prefix.
 var settingKinds = []settingKind{
 	{
-		prefix: settingAccessKey, decode: decodeAccessKeySetting, remove: (*Machine).removeAccessKey,
+		prefix: settingAccessKey, hasSecret: true, decode: decodeAccessKeySetting, remove: (*Machine).removeAccessKey,
 		scan: scanTableAsSettings(schema.TableAccessKey, func(key *protocol.AccessKey) schema.Record { return key }),
 	},
 	{
@@ -83,6 +87,10 @@ var settingKinds = []settingKind{
 		remove: removeFromBucket((*Machine).removeFeed),
 		scan:   scanTableAsSettings(schema.TableFeed, selectSharedFeed),
 	},
+	{
+		prefix: settingTarget, hasSecret: true, decode: decodeTargetSetting, remove: (*Machine).removeTarget,
+		scan: scanTableAsSettings(schema.TableTarget, func(t *protocol.NotificationTarget) schema.Record { return t }),
+	},
 }
 
 // removeFromBucket returns a settingKind.remove for a record whose bucket may have been removed with it.
@@ -102,6 +110,15 @@ func findSettingKind(key []byte) *settingKind {
 		}
 	}
 	return nil
+}
+
+// RemoveSecretSettings clears the values in page that contain a secret, or may. page may be nil.
+func RemoveSecretSettings(page *protocol.SettingsPage) {
+	for _, record := range page.GetRecords() {
+		if kind := findSettingKind(record.Key); kind == nil || kind.hasSecret {
+			record.Value = nil
+		}
+	}
 }
 
 // MakeSettingKey returns the key of the record with name.

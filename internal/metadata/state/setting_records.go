@@ -183,6 +183,7 @@ func decodeBucketSetting(name string, value []byte) (installSetting, error) {
 			b.Description = description
 			m.batch.setRecord(schema.MakeBucketKey(name), b.Bucket)
 		}
+		m.installNotifications(m.buckets.byName[name])
 		m.buckets.recordSettings(name)
 	}
 	return install, cmp.Or(err, checkSettingName(description.Name, name), protocol.ValidateBucketName(name))

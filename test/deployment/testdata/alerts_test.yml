@@ -11,6 +11,8 @@ tests:
       - {series: zalstore_volumes_retaining, values: 0+0x150}
       - {series: zalstore_lifecycles_suspended, values: 0+0x150}
       - {series: zalstore_removals_suspended, values: 0+0x150}
+      - {series: zalstore_notification_lag_seconds, values: 1+0x50 90 1+0x99}
+      - {series: zalstore_notification_backlog_ratio, values: 0.4+0x150}
       - {series: zalstore_conversion_stalled, values: 0+0x150}
       - {series: zalstore_client_inconsistent_stripes_total, values: 0+0x150}
       - {series: zalstore_gateway_certificate_expiry_timestamp_seconds, values: 0+0x150}
@@ -94,6 +96,8 @@ tests:
       - {series: zalstore_volumes_retaining, values: 1+0x150}
       - {series: zalstore_lifecycles_suspended, values: 1+0x150}
       - {series: zalstore_removals_suspended, values: 1+0x150}
+      - {series: zalstore_notification_lag_seconds, values: 0+30x150}
+      - {series: zalstore_notification_backlog_ratio, values: 0+0.01x150}
       - {series: zalstore_conversion_stalled, values: 1+0x150}
       - {series: zalstore_client_inconsistent_stripes_total, values: 0+1x150}
       - {series: zalstore_gateway_certificate_expiry_timestamp_seconds, values: 86400+0x150}
@@ -167,6 +171,8 @@ tests:
           - {labels: '{alertname="ZalstoreReplicasRetained"}', value: 1}
           - {labels: '{alertname="ZalstoreLifecyclesSuspended"}', value: 1}
           - {labels: '{alertname="ZalstoreRemovalsSuspended"}', value: 1}
+          - {labels: '{alertname="ZalstoreNotificationsLagging"}', value: 1}
+          - {labels: '{alertname="ZalstoreNotificationBacklogHigh"}', value: 1}
           - {labels: '{alertname="ZalstoreConversionStalled"}', value: 1}
           - {labels: '{alertname="ZalstoreStripeInconsistent"}', value: 1}
           - {labels: '{alertname="ZalstoreCertificateExpiring"}', value: 1}
