@@ -25,6 +25,13 @@ func (h *handler) confirmEncryption(r *request, fields http.Header) error {
 	return nil
 }
 
+// setWrittenEncryptionHeader follows a successful put or copy, which a cluster without a root key would have refused.
+func (r *request) setWrittenEncryptionHeader() {
+	if !r.hasSentStatus {
+		r.setHeader(encryptionHeader, encryptionAlgorithm)
+	}
+}
+
 // requireEncryption fails with code in a cluster that does not encrypt.
 func (h *handler) requireEncryption(r *request, code s3error.Code) error {
 	isEncrypting, err := h.client.IsEncrypting(r.ctx)

@@ -141,6 +141,7 @@ func (h *handler) copyObject(r *request) error {
 	}
 	r.setSourceVersionHeader(source, object.SourceVersionID)
 	r.setVersionHeader(object.VersionID) // Unlike a put, a copy names the null version.
+	r.setWrittenEncryptionHeader()
 	return r.sendResult("CopyObjectResult", copyResult{
 		ETag: quoteETag(object.ETag), LastModified: formatXMLTime(object.Modified),
 		checksumElements: newChecksumElements(object.Checksum, 0),

@@ -72,6 +72,7 @@ func (h *handler) postObject(r *request) error {
 	}
 	r.setDigestHeaders(object.ETag, object.Checksum)
 	r.setWrittenVersionHeader(object)
+	r.setWrittenEncryptionHeader()
 	return r.sendFormResult(upload.fields, quoteETag(object.ETag))
 }
 

@@ -34,6 +34,7 @@ func (h *handler) putObject(r *request) error {
 	}
 	r.setDigestHeaders(object.ETag, object.Checksum)
 	r.setWrittenVersionHeader(object)
+	r.setWrittenEncryptionHeader()
 	return nil
 }
 

@@ -48,7 +48,7 @@ func (h *handler) rejectBlockedACL(r *request) error {
 	bucket, err := h.getBucket(r.ctx, r.bucket)
 	if block := bucket.PublicAccessBlock; block != nil && block.BlockPublicACLs {
 		return s3error.AccessDenied.Errorf(
-			"the public access block of bucket %q has BlockPublicAcls, which forbids the ACL %s", r.bucket, publicReadACL)
+			"the public access block of bucket %q has BlockPublicAcls, which forbids a public ACL", r.bucket)
 	}
 	if errors.Is(err, client.ErrBucketNotFound) {
 		return nil

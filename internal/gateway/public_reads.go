@@ -16,6 +16,9 @@ const (
 	publicReadACL = "public-read"
 )
 
+// unsupportedPublicACLs are always refused, but with the error of a public access block if the bucket has one.
+var unsupportedPublicACLs = []string{"public-read-write", "authenticated-read"}
+
 // objectSubresources are the parameters with which S3 reads something other than the current content of a key.
 var objectSubresources = []string{
 	"acl", "attributes", "legal-hold", "restore", "retention", "select", "tagging", "torrent", "uploadId", "uploads",
@@ -55,11 +58,16 @@ func (h *handler) explainDenial(r *request) error {
 
 // confirmPublicACL refuses a write whose canned ACL is public-read, unless the bucket's policy has that effect already.
 func (h *handler) confirmPublicACL(r *request, cannedACLs []string) error {
-	if !slices.Contains(cannedACLs, publicReadACL) {
+	isUnsupported := func(acl string) bool { return slices.Contains(unsupportedPublicACLs, acl) }
+	hasUnsupported := slices.ContainsFunc(cannedACLs, isUnsupported)
+	if !hasUnsupported && !slices.Contains(cannedACLs, publicReadACL) {
 		return nil
 	}
 	if err := h.rejectBlockedACL(r); err != nil {
 		return err
+	}
+	if hasUnsupported {
+		return s3error.NotImplemented.Errorf("the ACLs %s are not supported", strings.Join(unsupportedPublicACLs, " and "))
 	}
 	err := client.ErrNotPublic
 	if r.key != "" {

@@ -19,7 +19,8 @@ const (
 var supportedHeaders = func() map[string][]string {
 	headers := map[string][]string{
 		// See confirmPublicACL.
-		aclHeader:                {"private", "bucket-owner-full-control", "bucket-owner-read", publicReadACL},
+		aclHeader: append([]string{"private", "bucket-owner-full-control", "bucket-owner-read", publicReadACL},
+			unsupportedPublicACLs...),
 		"X-Amz-Object-Ownership": {bucketOwnerEnforced},
 		// Three replicas exceed what it asks for.
 		"X-Amz-Storage-Class": {standardStorageClass, "REDUCED_REDUNDANCY"},
@@ -63,6 +64,9 @@ func rejectUnsupportedHeaders(header http.Header, access access) error {
 	}
 	for name, values := range header {
 		for _, value := range values {
+			if value != "" && name == encryptionHeader && !access.isWrite() {
+				return s3error.InvalidArgument.Errorf("the header %s is not allowed in a read", strings.ToLower(name))
+			}
 			if value != "" && !isSupported(name, value) {
 				// The value is not echoed, because it may be an encryption key.
 				return s3error.NotImplemented.Errorf("the header %s requests a feature that is not supported",

@@ -120,8 +120,9 @@ func (s *s3Suite) TestPublicAccessBlockIsEnforced() {
 	s.requireFailure("403 AccessDenied", s.sendSigned(http.MethodPut, "?policy", s.formatPolicy("s3:GetObject", "*"), nil))
 	s.ErrorIs(s.store.SetPublicPrefixes(s.ctx, s.bucket, ""), client.ErrPublicAccessBlocked)
 	s.Contains(s.cluster.Run("bucket", "policy", "set", s.bucket, "--public-prefix", "a").Stderr, "BlockPublicPolicy")
-	s.requireFailure("403 AccessDenied",
-		s.sendSigned(http.MethodPut, "public/a", "other", headers{"X-Amz-Acl": "public-read"}))
+	for _, acl := range []string{"public-read", "public-read-write", "authenticated-read"} {
+		s.requireFailure("403 AccessDenied", s.sendSigned(http.MethodPut, "public/a", "other", headers{"X-Amz-Acl": acl}))
+	}
 	s.requireFailure("400 MalformedXML", s.sendSigned(http.MethodPut, "?publicAccessBlock",
 		"<PublicAccessBlockConfiguration><Future>true</Future></PublicAccessBlockConfiguration>", nil))
 	s.Equal("content", s.sendAnonymous(http.MethodGet, "public/a", nil).body)

@@ -18,8 +18,12 @@ func (s *s3Suite) TestServerSideEncryptionIsHonoured() {
 		}
 		response := s.sendSigned(request.method, request.target, request.body, fields)
 		s.requireStatus(200, response)
-		s.Equal("AES256", response.header.Get(name), request.target)
+		s.Equal([]string{"AES256"}, response.header.Values(name), request.target)
+		if delete(fields, name); request.method == http.MethodPut {
+			s.Equal("AES256", s.sendSigned(request.method, request.target, request.body, fields).header.Get(name))
+		}
 	}
+	s.requireFailure("400 InvalidArgument", s.sendSigned(http.MethodGet, "key", "", headers{name: "AES256"}))
 	s.putObject("large", make([]byte, 9<<20))
 	for _, key := range []string{"key", "large"} {
 		s.Equal("AES256", s.sendSigned(http.MethodHead, key, "", nil).header.Get(name), key)

@@ -37,6 +37,9 @@ func (s *s3Suite) TestUnsupportedHeadersChangeNothing() {
 		s.requireFailure("501 NotImplemented", s.sendSigned(http.MethodDelete, "key", "", headers{name: value}), name)
 		s.requireFailure("501 NotImplemented", s.sendSigned(http.MethodPost, "key?uploads", "", headers{name: value}), name)
 	}
+	for _, acl := range []string{"public-read-write", "authenticated-read"} {
+		s.requireFailure("501 NotImplemented", s.sendSigned(http.MethodPut, "key", "content", headers{"X-Amz-Acl": acl}))
+	}
 	s.requireFailure("501 NotImplemented",
 		s.sendSigned(http.MethodGet, "key", "", headers{"X-Amz-Server-Side-Encryption-Customer-Algorithm": "AES256"}))
 	s.requireContent("key", []byte("original"))
