@@ -7,7 +7,7 @@ a busy machine, so no time here is a benchmark.
 
 ## Faults
 
-All but the last were fixed. All but that of `status` were run again after their changes, the sixth only with a lost cell.
+All were fixed. All but that of `status` were run again after their changes, the sixth only with a lost cell.
 
 | fault | consequence | fix | test |
 |---|---|---|---|
@@ -18,7 +18,7 @@ All but the last were fixed. All but that of `status` were run again after their
 | The gateway checked a bucket's existence and CORS with the query that refuses an undelivered setting. | If a cell died during any change of a bucket, that bucket's puts, `DeleteObjects` and gets from browsers failed in the healthy cells until it returned. | bd50d734 | `TestUndeliveredSettingStopsNoKeyOfAHealthyCell` |
 | A call that had begun on an old map waited for a cell that was lost or no longer the owner. | After `cell reconcile --lost 0`, `ls` always failed until the manifest was edited. | 8abff1af | `TestConfiguredCellThatIsLostDelaysNoCall`, `TestGetLeavesAFormerOwnerThatIsDown` |
 | `status` did not know suspensions. | After a restore it reported two owners and advised to stop all writes, without naming `cell reconcile`. | d2720b3d | |
-| The versions of one key are imported one after another. | A move of one slot had not finished after 40 s, because one of its keys got 78 puts/s. | f20e87bc stages them concurrently. The move then took 8 s at 63 puts/s, and 27 s at 144. The commits are still sequential, so it stays [open](../docs/known-issues.md#delays-and-refused-requests). | `TestMoveFinishesWhileOneVersionedKeyIsWritten` |
+| The versions of one key are imported one after another. | A move of one slot had not finished after 40 s, because one of its keys got 78 puts/s. | f20e87bc stages them concurrently. The move then took 8 s at 63 puts/s, and 27 s at 144. [Pipelined commits](bugs/busy-key-blocks-move.md) removed the limit. | `TestMoveFinishesWhileOneVersionedKeyIsWritten` |
 
 The first three took missing evidence for proof: a higher revision, a volume's silence, and a view without a cell list. The next two lay where two
 mechanisms meet. Neither of the random tests below found a fault.

@@ -8,8 +8,7 @@ may die, pause or run twice. The goal is 10,000 small objects or 1 GB per second
 ## Decisions
 
 **The command compares states, and replays no operation.** The journal only names a key or an upload. The command reads its rows from both cells, removes surplus
-versions, adds missing ones oldest first, and updates the others. The scan, the journal, a repetition and the second scan after a mismatch all use this one function. It
-costs a read of all versions of a key for each change.
+versions, adds missing ones oldest first, and updates the others. The scan, the journal, a repetition and the second scan after a mismatch all use this one function.
 
 **The digest is the safety rule, and the command is not trusted.** A late import of a second command changes the sum, so `Accept` refuses. The command then scans both cells once more.
 
@@ -33,8 +32,8 @@ the version's.
 
 **One command for each row.** Batches would need a rule for a refusal in their middle, and the log already batches concurrent commands.
 
-**A key's versions are staged concurrently, and committed in order.** At first each took a whole transaction and an update of its predecessor in sequence. One key with 78 puts/s then kept a
-move from finishing for 40 s, until the writes stopped. On a busy machine with 3 cores, the whole command now took 7 s at 84 puts/s and 22 s at 126, in one run each.
+**A key's versions are staged concurrently, and their commits are pipelined.** At first each took a whole transaction and an update of its predecessor in sequence. One key with 78 puts/s then kept a
+move from finishing for 40 s, until the writes stopped. Concurrent staging only [raised that limit](bugs/busy-key-blocks-move.md).
 
 **The command has its own writer of chunks.** The client's encrypts, and belongs to the public package. They share the keepalives.
 
@@ -64,6 +63,5 @@ A first move of one slot took 1.0 to 3.2 s. Its election held the destination's 
 ## Limits
 
 - The source's leader adds up the existing rows from one snapshot, so a new leader starts again. That scan reads every version of the cell.
-- A key with very many versions that changes all the time can keep the last round above 0.2 s. The command then tries anyway after 30 s, and fails after 12 attempts.
-- The commits of one key are sequential, so a key that gains versions faster than that keeps a move from finishing.
+- A change of a key's oldest version makes the command read all of its versions. If that keeps the last round above 0.2 s, the command tries anyway after 30 s, and fails after 12 attempts.
 - A put of several chunks that is in progress is not copied.

@@ -20,6 +20,10 @@ func (c *coordinator) registerMoveMethods() {
 	handleMove(c, protocol.MethodHandOver, (*handover.Manager).HandOver)
 	handleMove(c, protocol.MethodOfferSlots, (*handover.Manager).OfferSlots)
 	handleMove(c, protocol.MethodImportRows, (*handover.Manager).ImportRows)
+	handleOnLeader(c, protocol.MethodImportVersion,
+		func(l *leadership, command *protocol.ImportCommand, reply rpc.Reply[*protocol.Empty]) {
+			l.moves.ImportVersion(command, func(err error) { sendReply(reply, &protocol.Empty{}, err) })
+		})
 
 	duration := c.durations.WithLabelValues(operationQuery)
 	handleRead(c, protocol.MethodListItems, duration, c.store.ListItems)
@@ -55,7 +59,7 @@ func (c *coordinator) newMoveManager(leader *leadership, logger *slog.Logger) *h
 	return handover.NewManager(handover.Config{
 		Node: c.node, Store: c.store, Proposer: leader.proposer, Peers: leader.peers,
 		ConfirmMarks: leader.markIssuer.ConfirmMarks, CheckSpace: leader.checkCoordinatorSpace,
-		CheckNotRolledBack: c.marks.CheckNotRolledBack,
+		CheckNotRolledBack: c.marks.CheckNotRolledBack, SubmitAfterCommits: leader.transactions.SubmitAfterCommits,
 		CheckIsCurrent: func() error {
 			return cmp.Or(c.checkIsCurrent(time.Now()), c.store.GetCellState().CheckNotReconciling())
 		},

@@ -55,7 +55,7 @@ func newMovedChunk(chunk *schema.ChunkRow) *protocol.MovedChunk {
 }
 
 func (r *itemRowReader) readVersions(rows *protocol.ItemRows, item *protocol.MoveItem, cursor []byte) {
-	addVersion := func(key, value []byte) {
+	addVersion := func(key, value []byte) (isLast bool) {
 		version := schema.DecodeObject(r, key, value)
 		portable := version.ToPortable()
 		moved := &protocol.MovedVersion{
@@ -65,17 +65,17 @@ func (r *itemRowReader) readVersions(rows *protocol.ItemRows, item *protocol.Mov
 			moved.Chunk = newMovedChunk(&version.Chunk)
 		}
 		rows.Versions, r.pageBytes = append(rows.Versions, moved), r.pageBytes+moved.SizeVT()
+		return moved.Identity.VersionId < item.FirstVersionId
 	}
 	if key := schema.MakeObjectKey(item.Bucket, item.Key); len(cursor) == 0 {
-		if value := r.Get(key); value != nil {
-			addVersion(key, value)
+		if value := r.Get(key); value != nil && addVersion(key, value) {
+			return
 		}
 	}
 	for key, value := range r.scanWithReads(schema.MakeKeyVersionsPrefix(item.Bucket, item.Key), cursor) {
-		if r.endsAt(key) {
+		if r.endsAt(key) || addVersion(key, value) {
 			return
 		}
-		addVersion(key, value)
 	}
 }
 

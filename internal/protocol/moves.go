@@ -20,6 +20,8 @@ var (
 	// MethodOfferSlots takes an Accept from the source's leader. Its success is the destination's vote.
 	MethodOfferSlots = rpc.NewMethod[MoveCommand, Empty](224, "OfferSlots", rpc.Control, rpc.TrustedToCoordinator)
 	MethodImportRows = rpc.NewMethod[ImportCommand, Empty](225, "ImportRows", rpc.Bulk, rpc.TrustedToCoordinator)
+	// MethodImportVersion is MethodImportRows for a small command, which is proposed in order with the caller's commits.
+	MethodImportVersion = rpc.NewMethod[ImportCommand, Empty](205, "ImportVersion", rpc.Control, rpc.TrustedToCoordinator)
 )
 
 // Linearizable reads for moves, which every coordinator serves.

@@ -800,12 +800,15 @@ func (x *BeginMove) GetPeerCell() uint32 {
 
 // MoveItem names the versions of a key or, if upload_id is not 0, one of its uploads. It is also a journal entry.
 type MoveItem struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	UploadId      uint64                 `protobuf:"varint,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Bucket   string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	UploadId uint64                 `protobuf:"varint,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	// In the journal, the ID of the oldest version that has changed. A read of the key's versions ends with the first one
+	// that precedes it. It is empty for all versions.
+	FirstVersionId string `protobuf:"bytes,4,opt,name=first_version_id,json=firstVersionId,proto3" json:"first_version_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MoveItem) Reset() {
@@ -857,6 +860,13 @@ func (x *MoveItem) GetUploadId() uint64 {
 		return x.UploadId
 	}
 	return 0
+}
+
+func (x *MoveItem) GetFirstVersionId() string {
+	if x != nil {
+		return x.FirstVersionId
+	}
+	return ""
 }
 
 // ImportCommand changes a copy. It needs importing slots with move_id. A removal with move_id 0 needs a dropping slot.
@@ -2351,11 +2361,12 @@ const file_internal_protocol_moves_proto_rawDesc = "" +
 	"\x04step\">\n" +
 	"\tBeginMove\x12\x14\n" +
 	"\x05slots\x18\x01 \x01(\fR\x05slots\x12\x1b\n" +
-	"\tpeer_cell\x18\x02 \x01(\rR\bpeerCell\"Q\n" +
+	"\tpeer_cell\x18\x02 \x01(\rR\bpeerCell\"{\n" +
 	"\bMoveItem\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
-	"\tupload_id\x18\x03 \x01(\x04R\buploadId\"\xf6\x03\n" +
+	"\tupload_id\x18\x03 \x01(\x04R\buploadId\x12(\n" +
+	"\x10first_version_id\x18\x04 \x01(\tR\x0efirstVersionId\"\xf6\x03\n" +
 	"\rImportCommand\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x06R\x06moveId\x12)\n" +
 	"\x04item\x18\x02 \x01(\v2\x15.zalstore.v1.MoveItemR\x04item\x12!\n" +

@@ -312,6 +312,7 @@ func (m *MoveItem) CloneVT() *MoveItem {
 	r.Bucket = m.Bucket
 	r.Key = m.Key
 	r.UploadId = m.UploadId
+	r.FirstVersionId = m.FirstVersionId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1416,6 +1417,9 @@ func (this *MoveItem) EqualVT(that *MoveItem) bool {
 		return false
 	}
 	if this.UploadId != that.UploadId {
+		return false
+	}
+	if this.FirstVersionId != that.FirstVersionId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2982,6 +2986,13 @@ func (m *MoveItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FirstVersionId) > 0 {
+		i -= len(m.FirstVersionId)
+		copy(dAtA[i:], m.FirstVersionId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstVersionId)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.UploadId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UploadId))
@@ -4672,6 +4683,10 @@ func (m *MoveItem) SizeVT() (n int) {
 	}
 	if m.UploadId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UploadId))
+	}
+	l = len(m.FirstVersionId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6833,6 +6848,38 @@ func (m *MoveItem) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstVersionId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstVersionId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

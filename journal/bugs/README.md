@@ -13,6 +13,10 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [stale-clock-reading-expires-objects](stale-clock-reading-expires-objects.md), [undated-put-commits-late](undated-put-commits-late.md),
 [upgrade-with-one-wrong-clock](upgrade-with-one-wrong-clock.md)
 
+## Cells
+
+[busy-key-blocks-move](busy-key-blocks-move.md)
+
 ## Command line
 
 [all-public-without-confirmation](all-public-without-confirmation.md), [get-long-file-name](get-long-file-name.md),

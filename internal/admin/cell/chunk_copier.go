@@ -70,13 +70,12 @@ func (c *chunkCopier) copyUploadChunk(ctx context.Context, owner *protocol.Owner
 		return err
 	}
 	defer c.window.release(moved.Chunk.Size)
-	return c.copyReservedChunk(ctx, owner, moved, nil, func() error { return nil })
+	return c.copyReservedChunk(ctx, owner, moved, nil, noTurn)
 }
 
-// copyReservedChunk imports moved into the row of owner. versionRow is nil for the chunk of an upload. waitForTurn
-// precedes the commit, which its error prevents.
+// copyReservedChunk imports moved into the row of owner. versionRow is nil for the chunk of an upload.
 func (c *chunkCopier) copyReservedChunk(
-	ctx context.Context, owner *protocol.Owner, moved *protocol.MovedChunk, versionRow []byte, waitForTurn func() error,
+	ctx context.Context, owner *protocol.Owner, moved *protocol.MovedChunk, versionRow []byte, own turn,
 ) error {
 	chunk := moved.Chunk
 	startTime := time.Now()
@@ -96,7 +95,7 @@ func (c *chunkCopier) copyReservedChunk(
 		},
 	}}
 	for {
-		failedIDs, err := c.runTransaction(ctx, begin, payload, table.GetSeal(int(chunk.Size)), readDuration, waitForTurn)
+		failedIDs, err := c.runTransaction(ctx, begin, payload, table.GetSeal(int(chunk.Size)), readDuration, own)
 		if err == nil {
 			c.copiedBytes.Add(uint64(chunk.Size))
 		}
@@ -186,7 +185,7 @@ func (c *chunkCopier) readReplica(
 // runTransaction returns the volumes that have not voted, if another transaction may succeed without them.
 func (c *chunkCopier) runTransaction(
 	ctx context.Context, begin *protocol.BeginRequest, payload *buffer.Buffer, seal []byte, readDuration time.Duration,
-	waitForTurn func() error,
+	own turn,
 ) (failedIDs []protocol.VolumeID, _ error) {
 	router, write := c.destination.Router, begin.Write
 	placement, err := router.CallBegin(ctx, protocol.MethodBeginAtVersion1, begin)
@@ -220,13 +219,14 @@ func (c *chunkCopier) runTransaction(
 		}
 	}
 	if err == nil {
-		err = waitForTurn()
+		err = own.waitForPredecessor(ctx)
 	}
 	if err != nil {
 		routing.NotifyLeader(router, protocol.MethodAbort, &protocol.Abort{TransactionId: placement.TransactionId})
 		return failedIDs, err
 	}
-	outcome, err := router.CallCommit(ctx, &protocol.Commit{TransactionId: placement.TransactionId, Votes: votes})
+	commit := &protocol.Commit{TransactionId: placement.TransactionId, Votes: votes}
+	outcome, err := routing.CallLeaderPipelined(ctx, router, protocol.MethodCommit, commit, own.markSent)
 	if err == nil && outcome.Code != protocol.Code_OK {
 		err = protocol.Errorf(outcome.Code, "%s", outcome.Message)
 	}

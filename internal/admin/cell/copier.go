@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -23,6 +25,8 @@ const (
 	// maxKeyAttemptCount bounds the attempts at one key, which fail if it changes in either cell after it was read.
 	maxKeyAttemptCount = 8
 	maxListedKeyCount  = 20
+	// afterAllVersionIDs sorts after the text of every version ID.
+	afterAllVersionIDs = "~"
 	// callTimeout bounds a call to a leader that is alive, but cannot commit.
 	callTimeout = 10 * time.Second
 )
@@ -45,6 +49,10 @@ type copier struct {
 	source, destination *operator.Client
 	moveID              uint64
 	chunks              *chunkCopier
+	// versionPermits has maxConcurrentVersions permits.
+	versionPermits *semaphore.Weighted
+	// lastScanPage is the latest page of a scan that has been copied, or nil.
+	lastScanPage *protocol.ItemPage
 }
 
 func callLeader[Request, Response rpc.Message](
@@ -89,13 +97,19 @@ func (c *copier) readRowPairs(ctx context.Context, items []*protocol.MoveItem) (
 // copyItems returns nil once the destination has each of items as the source had it at some time during the call.
 func (c *copier) copyItems(ctx context.Context, items []*protocol.MoveItem) error {
 	var keys []*protocol.MoveItem
-	uploadIDs := map[[2]string][]uint64{}
+	keysByName, uploadIDs := map[[2]string]*protocol.MoveItem{}, map[[2]string][]uint64{}
 	for _, item := range items {
 		name := [2]string{item.Bucket, item.Key}
-		if uploadIDs[name] == nil {
-			keys = append(keys, &protocol.MoveItem{Bucket: item.Bucket, Key: item.Key})
+		key := keysByName[name]
+		if key == nil {
+			key = &protocol.MoveItem{Bucket: item.Bucket, Key: item.Key, FirstVersionId: afterAllVersionIDs}
+			keys, keysByName[name] = append(keys, key), key
 		}
-		uploadIDs[name] = append(uploadIDs[name], item.UploadId)
+		if item.UploadId == 0 {
+			key.FirstVersionId = min(key.FirstVersionId, item.FirstVersionId)
+		} else {
+			uploadIDs[name] = append(uploadIDs[name], item.UploadId)
+		}
 	}
 	pairs, err := c.readRowPairs(ctx, keys)
 	if err != nil {
@@ -131,6 +145,13 @@ func (c *copier) copyItems(ctx context.Context, items []*protocol.MoveItem) erro
 func (c *copier) copyKeyWithRetries(ctx context.Context, rows rowPair, uploadIDs []uint64) error {
 	var backoff retry.Backoff
 	for attemptCount := 1; ; attemptCount++ {
+		if attemptCount > 1 || !rows.hasCommonBase() {
+			pairs, err := c.readRowPairs(ctx, []*protocol.MoveItem{{Bucket: rows.item.Bucket, Key: rows.item.Key}})
+			if err != nil {
+				return err
+			}
+			rows = pairs[0]
+		}
 		err := c.copyKey(ctx, rows, uploadIDs)
 		// A failed precondition concerns the whole move.
 		if err == nil || attemptCount == maxKeyAttemptCount || protocol.GetCode(err) == protocol.Code_PRECONDITION_FAILED ||
@@ -141,11 +162,6 @@ func (c *copier) copyKeyWithRetries(ctx context.Context, rows rowPair, uploadIDs
 		for _, version := range rows.destination.Versions {
 			uploadIDs = append(uploadIDs, version.UploadId)
 		}
-		pairs, err := c.readRowPairs(ctx, []*protocol.MoveItem{rows.item})
-		if err != nil {
-			return err
-		}
-		rows = pairs[0]
 	}
 }
 
@@ -165,5 +181,14 @@ func (c *copier) copyScanPage(ctx context.Context, cell *operator.Client, cursor
 	if err != nil {
 		return nil, err
 	}
-	return page, c.copyItems(ctx, page.Items)
+	items := page.Items
+	if last := c.lastScanPage; len(cursor) > 0 && bytes.Equal(cursor, last.GetNextScanCursor()) && len(last.Items) > 0 {
+		// The previous page has copied all versions of its last key, which may fill many further pages.
+		items = slices.DeleteFunc(slices.Clone(items), last.Items[len(last.Items)-1].EqualVT)
+	}
+	if err := c.copyItems(ctx, items); err != nil {
+		return nil, err
+	}
+	c.lastScanPage = page
+	return page, nil
 }

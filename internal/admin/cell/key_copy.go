@@ -14,8 +14,8 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// These bound the chunks of one upload, and the versions of one key, that are copied at once.
-const maxConcurrentChunks, maxConcurrentVersions = 8, 8
+// These bound the chunks of one upload, and the uploads of one key, that are copied at once.
+const maxConcurrentChunks, maxConcurrentUploads = 8, 8
 
 // rowPair holds the rows of one item in both cells.
 type rowPair struct {
@@ -33,18 +33,21 @@ func (c *copier) copyKey(ctx context.Context, rows rowPair, uploadIDs []uint64) 
 		indexes[newVersionKey(version)] = index
 	}
 	// A version can only be added as the newest, so those that follow a missing one are surplus too.
-	var kept []*protocol.MovedVersion
+	var kept, surplus []*protocol.MovedVersion
 	for _, version := range slices.Backward(rows.destination.Versions) {
 		if index, isExpected := indexes[newVersionKey(version)]; isExpected && index == len(kept) {
 			kept = append(kept, version)
 			continue
 		}
-		uploadIDs = append(uploadIDs, version.UploadId)
-		if err := c.importRows(ctx, &protocol.ImportCommand{
+		surplus, uploadIDs = append(surplus, version), append(uploadIDs, version.UploadId)
+	}
+	err := c.visitVersions(ctx, surplus, func(ctx context.Context, version *protocol.MovedVersion) error {
+		return c.importRows(ctx, &protocol.ImportCommand{
 			Item: rows.item, Change: &protocol.ImportCommand_RemoveVersion{RemoveVersion: version.Identity},
-		}); err != nil {
-			return err
-		}
+		})
+	})
+	if err != nil {
+		return err
 	}
 	for _, version := range expected[len(kept):] {
 		uploadIDs = append(uploadIDs, version.UploadId)
@@ -63,15 +66,16 @@ func (c *copier) copyKey(ctx context.Context, rows rowPair, uploadIDs []uint64) 
 		}
 		kept = current[0].Versions
 	}
-	var updates errgroup.Group
-	updates.SetLimit(maxConcurrentVersions)
+	var outdated []*protocol.MovedVersion
 	for _, version := range kept {
 		if index, isExpected := indexes[newVersionKey(version)]; isExpected &&
 			!bytes.Equal(version.Row, expected[index].Row) {
-			updates.Go(func() error { return c.putVersion(ctx, rows.item, expected[index]) })
+			outdated = append(outdated, expected[index])
 		}
 	}
-	return updates.Wait()
+	return c.visitVersions(ctx, outdated, func(ctx context.Context, version *protocol.MovedVersion) error {
+		return c.putVersion(ctx, rows.item, version, noTurn)
+	})
 }
 
 // versionKey is a comparable protocol.VersionIdentity.
@@ -84,71 +88,23 @@ func newVersionKey(version *protocol.MovedVersion) versionKey {
 	return versionKey{version.Identity.VersionId, version.Identity.Version}
 }
 
-func (c *copier) putVersion(ctx context.Context, item *protocol.MoveItem, version *protocol.MovedVersion) error {
-	return c.importRows(ctx, &protocol.ImportCommand{
-		Item: item, Change: &protocol.ImportCommand_PutVersion{PutVersion: version.Row},
-	})
-}
-
-// addVersions stages the chunks of versions concurrently, and commits them in order.
-func (c *copier) addVersions(ctx context.Context, item *protocol.MoveItem, versions []*protocol.MovedVersion) error {
-	imports, ctx := errgroup.WithContext(ctx)
-	imports.SetLimit(maxConcurrentVersions)
-	waitForPredecessor := func() error { return nil }
-	for _, version := range versions {
-		// Reserving in order keeps later versions from filling the window while they wait for an earlier one.
-		if err := c.chunks.reserveBytes(ctx, version.Chunk.GetChunk().GetSize()); err != nil {
-			return cmp.Or(imports.Wait(), err)
-		}
-		isAdded, waitForTurn := make(chan struct{}), waitForPredecessor
-		imports.Go(func() error {
-			defer c.chunks.window.release(version.Chunk.GetChunk().GetSize())
-			err := c.addVersion(ctx, item, version, waitForTurn)
-			if err == nil {
-				close(isAdded)
-			}
-			return err
-		})
-		waitForPredecessor = func() error {
-			select {
-			case <-isAdded:
-				return nil
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-	}
-	return imports.Wait()
-}
-
-func (c *copier) addVersion(
-	ctx context.Context, item *protocol.MoveItem, version *protocol.MovedVersion, waitForTurn func() error,
-) error {
-	if version.Chunk != nil {
-		owner := &protocol.Owner{Bucket: item.Bucket, Key: item.Key, VersionId: version.Identity.VersionId}
-		return c.chunks.copyReservedChunk(ctx, owner, version.Chunk, version.Row, waitForTurn)
-	}
-	if err := waitForTurn(); err != nil {
-		return err
-	}
-	return c.putVersion(ctx, item, version)
-}
-
 // copyUploads ignores the ID 0.
 func (c *copier) copyUploads(ctx context.Context, key *protocol.MoveItem, uploadIDs []uint64) error {
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(maxConcurrentUploads)
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(uploadIDs))) {
 		if id == 0 {
 			continue
 		}
-		pairs, err := c.readRowPairs(ctx, []*protocol.MoveItem{{Bucket: key.Bucket, Key: key.Key, UploadId: id}})
-		if err == nil {
-			err = c.copyUpload(ctx, pairs[0])
-		}
-		if err != nil {
-			return err
-		}
+		copies.Go(func() error {
+			pairs, err := c.readRowPairs(ctx, []*protocol.MoveItem{{Bucket: key.Bucket, Key: key.Key, UploadId: id}})
+			if err != nil {
+				return err
+			}
+			return c.copyUpload(ctx, pairs[0])
+		})
 	}
-	return nil
+	return copies.Wait()
 }
 
 // decodeUpload returns nil if rows has none.

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -35,6 +37,7 @@ type MoveOptions struct {
 // unfinished move of the same slots, so it can be stopped and repeated. The source keeps a released copy.
 func Move(ctx context.Context, source, destination *operator.Client, slots slot.Set, options MoveOptions) error {
 	m := &mover{copier: copier{source: source, destination: destination}, slots: slots}
+	m.versionPermits = semaphore.NewWeighted(maxConcurrentVersions)
 	if isFinished, err := m.beginMove(ctx); err != nil || isFinished {
 		return err
 	}

@@ -33,6 +33,8 @@ type Config struct {
 	Store    *metadata.Store
 	Proposer *proposer.Proposer
 	Peers    *peercells.Peers
+	// SubmitAfterCommits is that of txn.Manager.
+	SubmitAfterCommits func(*protocol.Command, proposer.Callback)
 	// ConfirmMarks is that of rollback.Issuer.
 	ConfirmMarks func(context.Context) error
 	// CheckIsCurrent fails if the metadata may have been rolled back or replaced, or the cell is being reconciled.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -40,14 +41,29 @@ func (m *Manager) ChangeMove(ctx context.Context, command *protocol.MoveCommand)
 
 // ImportRows serves protocol.MethodImportRows.
 func (m *Manager) ImportRows(ctx context.Context, command *protocol.ImportCommand) (*protocol.Empty, error) {
-	if command.MoveId == 0 {
-		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "move ID is 0")
-	}
-	if err := cmp.Or(m.config.CheckIsCurrent(), m.config.CheckSpace()); err != nil {
+	if err := m.checkImport(command); err != nil {
 		return nil, err
 	}
 	_, err := m.config.Proposer.Apply(ctx, wrapImport(command))
 	return &protocol.Empty{}, err
+}
+
+// ImportVersion serves protocol.MethodImportVersion. It does not block, and calls done exactly once.
+func (m *Manager) ImportVersion(command *protocol.ImportCommand, done func(error)) {
+	if err := m.checkImport(command); err != nil {
+		done(err)
+		return
+	}
+	m.config.SubmitAfterCommits(wrapImport(command), func(outcome *protocol.Outcome, err error) {
+		done(proposer.RequireSuccess(outcome, err))
+	})
+}
+
+func (m *Manager) checkImport(command *protocol.ImportCommand) error {
+	if command.MoveId == 0 {
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "move ID is 0")
+	}
+	return cmp.Or(m.config.CheckIsCurrent(), m.config.CheckSpace())
 }
 
 func wrapImport(command *protocol.ImportCommand) *protocol.Command {

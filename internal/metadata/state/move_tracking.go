@@ -23,8 +23,17 @@ func (m *Machine) trackVersion(name ObjectName, previous, next *schema.ObjectRow
 	}
 	change := schema.HashVersion(name.Bucket, name.Key, next) - schema.HashVersion(name.Bucket, name.Key, previous)
 	if m.state.Move.Digest += change; change != 0 {
-		m.appendToJournal(name, 0)
+		m.appendToJournal(name, &protocol.MoveItem{FirstVersionId: findOlderID(previous, next).String()})
 	}
+}
+
+// findOlderID returns the lower ID of two versions, of which one may be absent.
+func findOlderID(left, right *schema.ObjectRow) schema.VersionID {
+	if left.Kind == schema.ObjectAbsent ||
+		right.Kind != schema.ObjectAbsent && right.GetVersionID().Compare(left.GetVersionID()) < 0 {
+		return right.GetVersionID()
+	}
+	return left.GetVersionID()
 }
 
 // trackUpload must precede the write of the row of upload or, if isRemoved, its deletion and that of its parts.
@@ -44,7 +53,7 @@ func (m *Machine) trackUpload(upload *metadatapb.Upload, isRemoved bool) {
 		m.state.Move.Digest += schema.SumParts(m.batch, id)
 	}
 	if schema.IsMovedUpload(previous) || schema.IsMovedUpload(next) {
-		m.appendToJournal(name, id)
+		m.appendToJournal(name, &protocol.MoveItem{UploadId: id})
 	}
 }
 
@@ -59,13 +68,15 @@ func (m *Machine) trackPart(upload *metadatapb.Upload, part *metadatapb.Part, si
 // trackCompletionRecord accounts for a new record of upload. The digest does not cover those of an open upload.
 func (m *Machine) trackCompletionRecord(upload *metadatapb.Upload) {
 	if name := getUploadName(upload); schema.IsMovedUpload(upload) && m.isMoving(name) {
-		m.appendToJournal(name, upload.Description.UploadId)
+		m.appendToJournal(name, &protocol.MoveItem{UploadId: upload.Description.UploadId})
 	}
 }
 
-func (m *Machine) appendToJournal(name ObjectName, uploadID uint64) {
+// appendToJournal sets the bucket and the key of item.
+func (m *Machine) appendToJournal(name ObjectName, item *protocol.MoveItem) {
 	if move, b := m.state.Move, m.batch; move.IsSource() {
-		b.scratch = b.appendRecord(b.scratch[:0], &protocol.MoveItem{Bucket: name.Bucket, Key: name.Key, UploadId: uploadID})
+		item.Bucket, item.Key = name.Bucket, name.Key
+		b.scratch = b.appendRecord(b.scratch[:0], item)
 		b.replaceKnown(schema.MakeJournalKey(move.MoveId, move.JournalEnd), nil, b.scratch)
 		move.JournalEnd++
 	}

@@ -17,25 +17,26 @@ import (
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/slot"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 )
 
 const moveTimeoutFailure = "the move did not finish while the puts continued"
 
 func TestMoveFinishesWhileManyVersionedKeysAreWritten(t *testing.T) {
-	checkMoveFinishesDuringPuts(t, 100)
+	checkMoveFinishesDuringPuts(t, 100, false)
 }
 
 func TestMoveFinishesWhileOneVersionedKeyIsWritten(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "One busy key with versions can keep a move from finishing", Failure: moveTimeoutFailure,
-	})
-	checkMoveFinishesDuringPuts(t, 1)
+	checkMoveFinishesDuringPuts(t, 1, false)
 }
 
-// checkMoveFinishesDuringPuts moves all slots while 100 puts per second add versions to keyCount keys in turn.
-func checkMoveFinishesDuringPuts(t *testing.T, keyCount int) {
+func TestMoveFinishesWhileOneKeyAlternatesVersionsAndMarkers(t *testing.T) {
+	checkMoveFinishesDuringPuts(t, 1, true)
+}
+
+// checkMoveFinishesDuringPuts moves all slots while 100 puts per second add versions to keyCount keys in turn. If
+// addsMarkers, a delete follows each put.
+func checkMoveFinishesDuringPuts(t *testing.T, keyCount int, addsMarkers bool) {
 	const (
 		bucket                              = "photos"
 		linkDelay, putInterval, moveTimeout = 2 * time.Millisecond, 10 * time.Millisecond, 10 * time.Second
@@ -63,6 +64,9 @@ func checkMoveFinishesDuringPuts(t *testing.T, keyCount int) {
 			puts.Go(func() {
 				_, err := store.Put(t.Context(), bucket, key, strings.NewReader("content"), nil)
 				assert.NoError(t, err)
+				if addsMarkers {
+					assert.NoError(t, store.Delete(t.Context(), bucket, key, nil))
+				}
 			})
 		})()
 		time.Sleep(time.Second)
