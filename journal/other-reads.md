@@ -13,7 +13,7 @@ of server CPU time there, and 4 KB 140.
 | **S3 listing of 1,000 keys; of 10** | 8.9; 0.9 ms | The gateway takes 5.4 ms of the former. |
 | S3 copy of 4 KB; of a photo; of 1 GB | 14 ms; 19 ms; 7.3 s elapsed | A copy is a get and a put. A put of 1 GB took 6.7 s. |
 | `zalstore get`, 4 KB; 1 GB to a pipe | 42 ms; 0.5 to 0.9 s elapsed | Starting the program takes 23 ms. |
-| `zalstore get`, 500 MB to a file | 1.2 to 1.9 s elapsed | `dd` with a sync took 0.4 to 1.3 s. The difference is kernel time in the writes, and was not explained. |
+| `zalstore get`, 500 MB to a file | 1.2 to 1.9 s elapsed | `dd` with a sync took 0.4 to 1.3 s. The difference is [kernel time in the writes](#downloads-to-a-file). |
 | `zalstore ls`, 30,000 keys | 0.2 s elapsed | No gap. |
 
 ## Segments of videos
@@ -34,6 +34,20 @@ double the bytes of a miss.
 
 A range that the page cache holds is now read with the [calls that cannot wait](inline-reads.md), and one of up to 128 KiB without a worker. The volumes' time fell from 195; 199 to 168; 171 µs
 for 4 KB, and from 1,284; 1,324 to 1,074; 1,202 for 1 MB. A range of 4 KB still reads, sends and decrypts a whole block of 64 KiB.
+
+## Downloads to a file
+
+Seven later rounds alternated these commands for 500 MiB, on 4 cores of a busy virtual machine.
+
+| | elapsed s, median (range) | kernel s, range |
+|---|---|---|
+| `zalstore get` to `/dev/null` | 0.17 (0.16 to 0.28) | 0.09 to 0.15 |
+| `dd` from memory to a file, with a sync | 0.50 (0.34 to 0.96) | 0.29 to 0.88 |
+| `zalstore get` to a file, before | 0.48 (0.32 to 0.93) | 0.35 to 0.95 |
+| with writeback every 8 MiB | 0.34 (0.28 to 0.44) | 0.33 to 0.52 |
+
+**Wrong guess: that the command's writes were slower than those of `dd`.** The kernel's time varies threefold for both, probably with the share of the page cache that the virtual
+machine touches for the first time. The real gap was that the disk idled until the final sync. On Linux, the command now starts the writeback during the download.
 
 ## Listings
 

@@ -102,7 +102,7 @@ func WriteFile(filePath string, write func(io.Writer) error) error {
 		return fmt.Errorf("create %s: %w", filePath, err)
 	}
 	defer func() { _ = file.Cleanup() }()
-	if err := write(file); err != nil {
+	if err := write(newWritebackWriter(file.File)); err != nil {
 		return err
 	}
 	if err := errors.Join(file.Sync(), file.Close()); err != nil {
