@@ -11,6 +11,10 @@ import (
 var MethodVerifyStripe = rpc.NewMethod[VerifyStripeRequest, StripeVerification](
 	49, "VerifyStripe", rpc.Control, rpc.TrustedToVolume)
 
+// MethodEncodeFragment is served by a volume. It needs cluster version 3.
+var MethodEncodeFragment = rpc.NewMethod[EncodeFragmentRequest, EncodeFragmentResponse](
+	237, "EncodeFragment", rpc.Bulk, rpc.VolumeToVolume)
+
 // The limits of stripes.
 const (
 	MinDataFragmentCount   = 3

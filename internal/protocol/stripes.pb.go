@@ -353,6 +353,112 @@ func (x *StripeStatus) GetLastFailure() string {
 	return ""
 }
 
+// EncodeFragmentRequest makes the receiver verify its replica, and send one fragment of it as the reply's payload.
+type EncodeFragmentRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	VolumeId  VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	// Names the replica.
+	TransactionId TransactionID `protobuf:"fixed64,3,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	Fragment      *Fragment     `protobuf:"bytes,4,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EncodeFragmentRequest) Reset() {
+	*x = EncodeFragmentRequest{}
+	mi := &file_internal_protocol_stripes_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EncodeFragmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EncodeFragmentRequest) ProtoMessage() {}
+
+func (x *EncodeFragmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_stripes_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EncodeFragmentRequest.ProtoReflect.Descriptor instead.
+func (*EncodeFragmentRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_stripes_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EncodeFragmentRequest) GetClusterId() ClusterID {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *EncodeFragmentRequest) GetVolumeId() VolumeID {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *EncodeFragmentRequest) GetTransactionId() TransactionID {
+	if x != nil {
+		return x.TransactionId
+	}
+	return 0
+}
+
+func (x *EncodeFragmentRequest) GetFragment() *Fragment {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+type EncodeFragmentResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EncodeFragmentResponse) Reset() {
+	*x = EncodeFragmentResponse{}
+	mi := &file_internal_protocol_stripes_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EncodeFragmentResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EncodeFragmentResponse) ProtoMessage() {}
+
+func (x *EncodeFragmentResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_stripes_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EncodeFragmentResponse.ProtoReflect.Descriptor instead.
+func (*EncodeFragmentResponse) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_stripes_proto_rawDescGZIP(), []int{6}
+}
+
 var File_internal_protocol_stripes_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_stripes_proto_rawDesc = "" +
@@ -381,7 +487,14 @@ const file_internal_protocol_stripes_proto_rawDesc = "" +
 	"\x0fconverted_count\x18\x06 \x01(\x04R\x0econvertedCount\x12'\n" +
 	"\x0fconverted_bytes\x18\a \x01(\x04R\x0econvertedBytes\x12!\n" +
 	"\ffailed_count\x18\b \x01(\x04R\vfailedCount\x12!\n" +
-	"\flast_failure\x18\t \x01(\tR\vlastFailureB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	"\flast_failure\x18\t \x01(\tR\vlastFailure\"\xad\x01\n" +
+	"\x15EncodeFragmentRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
+	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12%\n" +
+	"\x0etransaction_id\x18\x03 \x01(\x06R\rtransactionId\x121\n" +
+	"\bfragment\x18\x04 \x01(\v2\x15.zalstore.v1.FragmentR\bfragment\"\x18\n" +
+	"\x16EncodeFragmentResponseB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_stripes_proto_rawDescOnce sync.Once
@@ -395,25 +508,29 @@ func file_internal_protocol_stripes_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_stripes_proto_rawDescData
 }
 
-var file_internal_protocol_stripes_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_protocol_stripes_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_protocol_stripes_proto_goTypes = []any{
-	(*Conversion)(nil),         // 0: zalstore.v1.Conversion
-	(*StripeVerification)(nil), // 1: zalstore.v1.StripeVerification
-	(*DropFormerReplicas)(nil), // 2: zalstore.v1.DropFormerReplicas
-	(*FinishTransition)(nil),   // 3: zalstore.v1.FinishTransition
-	(*StripeStatus)(nil),       // 4: zalstore.v1.StripeStatus
-	(*Owner)(nil),              // 5: zalstore.v1.Owner
-	(*StripeCounts)(nil),       // 6: zalstore.v1.StripeCounts
+	(*Conversion)(nil),             // 0: zalstore.v1.Conversion
+	(*StripeVerification)(nil),     // 1: zalstore.v1.StripeVerification
+	(*DropFormerReplicas)(nil),     // 2: zalstore.v1.DropFormerReplicas
+	(*FinishTransition)(nil),       // 3: zalstore.v1.FinishTransition
+	(*StripeStatus)(nil),           // 4: zalstore.v1.StripeStatus
+	(*EncodeFragmentRequest)(nil),  // 5: zalstore.v1.EncodeFragmentRequest
+	(*EncodeFragmentResponse)(nil), // 6: zalstore.v1.EncodeFragmentResponse
+	(*Owner)(nil),                  // 7: zalstore.v1.Owner
+	(*StripeCounts)(nil),           // 8: zalstore.v1.StripeCounts
+	(*Fragment)(nil),               // 9: zalstore.v1.Fragment
 }
 var file_internal_protocol_stripes_proto_depIdxs = []int32{
-	5, // 0: zalstore.v1.DropFormerReplicas.owners:type_name -> zalstore.v1.Owner
-	5, // 1: zalstore.v1.FinishTransition.owner:type_name -> zalstore.v1.Owner
-	6, // 2: zalstore.v1.StripeStatus.counts:type_name -> zalstore.v1.StripeCounts
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 0: zalstore.v1.DropFormerReplicas.owners:type_name -> zalstore.v1.Owner
+	7, // 1: zalstore.v1.FinishTransition.owner:type_name -> zalstore.v1.Owner
+	8, // 2: zalstore.v1.StripeStatus.counts:type_name -> zalstore.v1.StripeCounts
+	9, // 3: zalstore.v1.EncodeFragmentRequest.fragment:type_name -> zalstore.v1.Fragment
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_stripes_proto_init() }
@@ -428,7 +545,7 @@ func file_internal_protocol_stripes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_stripes_proto_rawDesc), len(file_internal_protocol_stripes_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

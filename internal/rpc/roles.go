@@ -40,6 +40,7 @@ var (
 	TrustedToCoordinator = Access{RoleCoordinator, false, false}
 	AnyToVolume          = Access{RoleVolume, true, true}
 	ClientToVolume       = Access{RoleVolume, true, false}
+	VolumeToVolume       = Access{RoleVolume, false, true}
 	TrustedToVolume      = Access{RoleVolume, false, false}
 )
 

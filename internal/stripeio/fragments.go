@@ -59,17 +59,6 @@ func ValidateFragment(fragment *protocol.Fragment) error {
 	return nil
 }
 
-// SelectSourceBlocks returns the offsets of the whole blocks of the chunk that EncodeFragment reads for fragment.
-func SelectSourceBlocks(fragment *protocol.Fragment) (start, end int) {
-	size, index := int(fragment.ChunkSize), int(fragment.Index)
-	if index >= int(fragment.DataCount) {
-		return 0, size
-	}
-	shardBytes := getCode(fragment).ComputeShardBytes(size)
-	start = min(index*shardBytes, size-1) // Even a shard of only padding needs the table of some read.
-	return start - start%protocol.BlockBytes, min(protocol.CountBlocks((index+1)*shardBytes)*protocol.BlockBytes, size)
-}
-
 // GetTable returns the table of the chunk at the end of payload, which is the fragment that description describes.
 func GetTable(description *protocol.Fragment, payload []byte) protocol.BlockChecksums {
 	return payload[min(getCode(description).ComputeShardBytes(int(description.ChunkSize)), len(payload)):]

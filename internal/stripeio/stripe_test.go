@@ -273,24 +273,6 @@ func TestReadFragmentCopiesOrReconstructs(t *testing.T) {
 	})
 }
 
-func TestFragmentNeedsOnlyItsSourceBlocks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for _, size := range []int{70, 400_000} {
-			s := newTestStripe(t, 8, 3, size)
-			for index, expected := range s.fragments {
-				description := &protocol.Fragment{ChunkSize: uint32(size), DataCount: 8, ParityCount: 3, Index: uint32(index)}
-				start, end := SelectSourceBlocks(description)
-				require.Less(t, start, end)
-				partial := bytes.Repeat([]byte{0xff}, size)
-				copy(partial[start:end], s.content[start:])
-				fragment, err := EncodeFragment(description, index, partial, protocol.NewBlockChecksums(s.content, nil))
-				require.NoError(t, err)
-				require.Equal(t, expected, fragment.Bytes())
-			}
-		}
-	})
-}
-
 func TestInvalidStripeIsRefused(t *testing.T) {
 	for _, chunk := range []*protocol.Chunk{
 		nil, {Size: 1}, {Size: 1, Stripe: &protocol.Stripe{DataCount: 9, ParityCount: 2}},

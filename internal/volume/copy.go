@@ -33,6 +33,8 @@ func (v *volume) handleCopy(ctx context.Context, request *protocol.CopyRequest) 
 	memoryBytes := int64(request.Size)
 	if request.StripedChunk != nil {
 		memoryBytes *= 2 // The chunk, and the fragments from which it is decoded.
+	} else if request.Stage.Owner.GetFragment() != nil {
+		memoryBytes /= protocol.MinDataFragmentCount
 	}
 	if err := v.acquireCopyBytes(ctx, memoryBytes); err != nil {
 		return nil, err
@@ -89,7 +91,7 @@ func (v *volume) readCopy(ctx context.Context, request *protocol.CopyRequest) (*
 	if request.Stage.Owner.GetFragment() != nil || request.StripedChunk != nil {
 		return v.buildFragment(ctx, request)
 	}
-	content, table, err := v.readFromReplicas(ctx, request, 0, int(request.Size))
+	content, table, err := v.readFromReplicas(ctx, request)
 	request.Stage.Seal = table.GetSeal(int(request.Size))
 	return content, err
 }

@@ -36,18 +36,21 @@ type copyReader struct {
 	table protocol.BlockChecksums
 }
 
-// readFromReplicas returns a buffer of the chunk's size in which the whole blocks from the offset start to end are set,
-// and the chunk's table. The checksum of the chunk has verified both.
+func (v *volume) newCopyReader(request *protocol.CopyRequest) *copyReader {
+	return &copyReader{volume: v, request: request, sources: slices.Clone(request.Sources)}
+}
+
+// readFromReplicas returns the chunk and its table. The checksum of the chunk has verified both.
 func (v *volume) readFromReplicas(
-	ctx context.Context, request *protocol.CopyRequest, start, end int,
+	ctx context.Context, request *protocol.CopyRequest,
 ) (*buffer.Buffer, protocol.BlockChecksums, error) {
-	r := &copyReader{volume: v, request: request, sources: slices.Clone(request.Sources)}
-	if end-start == int(request.Size) && request.Size <= copyRangeBytes {
+	r, end := v.newCopyReader(request), int(request.Size)
+	if end <= copyRangeBytes {
 		payload, err := r.readRange(ctx, 0, end)
 		return payload, r.table, err
 	}
-	payload := buffer.Get(int(request.Size))
-	for offset := start; offset < end; offset += copyRangeBytes {
+	payload := buffer.Get(end)
+	for offset := 0; offset < end; offset += copyRangeBytes {
 		blocks, err := r.readRange(ctx, offset, min(end-offset, copyRangeBytes))
 		if err != nil {
 			payload.Release()
@@ -59,17 +62,27 @@ func (v *volume) readFromReplicas(
 	return payload, r.table, nil
 }
 
-// readRange tries each source once, and again after a broken connection.
-func (r *copyReader) readRange(ctx context.Context, offset, byteCount int) (_ *buffer.Buffer, err error) {
+func (r *copyReader) readRange(ctx context.Context, offset, byteCount int) (*buffer.Buffer, error) {
+	return r.trySources(ctx, byteCount, func(ctx context.Context, source *protocol.CopySource) (*buffer.Buffer, error) {
+		return r.readSourceRange(ctx, source, offset, byteCount)
+	})
+}
+
+// sourceRead returns verified bytes from source.
+type sourceRead func(ctx context.Context, source *protocol.CopySource) (*buffer.Buffer, error)
+
+// trySources tries read, which transfers about byteCount bytes, with each source once, and again after a broken
+// connection.
+func (r *copyReader) trySources(ctx context.Context, byteCount int, read sourceRead) (_ *buffer.Buffer, err error) {
 	v := r.volume
-	window := v.readWindows.getWindow(r.sources)
-	if err := window.acquireBytes(ctx, byteCount); err != nil {
-		return nil, protocol.Errorf(protocol.Code_OVERLOADED, "copy waited for other reads at offset %d: %v", offset, err)
+	window, windowBytes := v.readWindows.getWindow(r.sources), min(byteCount, minReadWindowBytes)
+	if err := window.acquireBytes(ctx, windowBytes); err != nil {
+		return nil, protocol.Errorf(protocol.Code_OVERLOADED, "copy waited for other reads: %v", err)
 	}
-	defer func() { window.releaseBytes(byteCount, err == nil) }()
+	defer func() { window.releaseBytes(windowBytes, err == nil) }()
 	for untried, retryCount := slices.Clone(r.sources), 0; len(untried) > 0; {
 		source, startTime := v.slowSources.selectSource(untried), time.Now()
-		blocks, err := r.readSourceRange(ctx, source, offset, byteCount)
+		blocks, err := v.readUntilStall(ctx, source, read)
 		if err == nil {
 			v.slowSources.recordRead(source.Address, time.Since(startTime))
 			return blocks, nil
@@ -102,17 +115,28 @@ func (v *volume) reportDamagedSource(source *protocol.Replica, owner *protocol.O
 	})
 }
 
-// readSourceRange returns byteCount verified bytes from offset on.
-func (r *copyReader) readSourceRange(
-	ctx context.Context, source *protocol.CopySource, offset, byteCount int,
+// readUntilStall cancels read once source has stalled. Its error then wraps errSourceStalled.
+func (v *volume) readUntilStall(
+	ctx context.Context, source *protocol.CopySource, read sourceRead,
 ) (*buffer.Buffer, error) {
-	v, request := r.volume, r.request
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		waitUntilReadStalls(ctx, v.rpcClient.GetPeer(source.Address))
 		cancel()
 	}()
+	payload, err := read(ctx, source)
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("source %s %w: %w", source.Address, errSourceStalled, err)
+	}
+	return payload, err
+}
+
+// readSourceRange returns byteCount verified bytes from offset on.
+func (r *copyReader) readSourceRange(
+	ctx context.Context, source *protocol.CopySource, offset, byteCount int,
+) (*buffer.Buffer, error) {
+	v, request := r.volume, r.request
 	read := &protocol.ReadRequest{
 		ClusterId: request.Stage.ClusterId, VolumeId: source.Replica.GetVolumeId(),
 		TransactionId: source.Replica.GetTransactionId(),
@@ -124,9 +148,6 @@ func (r *copyReader) readSourceRange(
 	peer := v.rpcClient.GetPeer(source.Address).WithReplySize(byteCount)
 	response, payload, err := protocol.MethodRead.CallWithPayload(ctx, peer, read, nil)
 	if err != nil {
-		if ctx.Err() != nil {
-			err = fmt.Errorf("source %s %w at offset %d: %w", source.Address, errSourceStalled, offset, err)
-		}
 		return nil, err
 	}
 	err = protocol.VerifyBlocks(request.Stage.Checksum, response.BlockChecksums, int(read.FirstBlock), payload.Bytes())

@@ -40,16 +40,20 @@ func (v *volume) buildFragment(ctx context.Context, request *protocol.CopyReques
 	return fragment, nil
 }
 
-// encodeFromReplicas is the step of a conversion. Nothing but the later VerifyStripe checks its result.
+// encodeFromReplicas is the step of a conversion. The source verifies its replica and computes the fragment, which
+// nothing but the later VerifyStripe checks.
 func (v *volume) encodeFromReplicas(ctx context.Context, request *protocol.CopyRequest) (*buffer.Buffer, error) {
 	description := request.Stage.Owner.Fragment
-	start, end := stripeio.SelectSourceBlocks(description)
-	content, table, err := v.readFromReplicas(ctx, request, start, end)
-	if err != nil {
-		return nil, err
-	}
-	defer content.Release()
-	fragment, err := stripeio.EncodeFragment(description, int(description.Index), content.Bytes(), table)
+	shardBytes := int(protocol.GetStripeLayout(description).EstimateShardBytes(request.Size))
+	fragment, err := v.newCopyReader(request).trySources(ctx, shardBytes,
+		func(ctx context.Context, source *protocol.CopySource) (*buffer.Buffer, error) {
+			_, payload, err := protocol.MethodEncodeFragment.CallWithPayload(ctx,
+				v.rpcClient.GetPeer(source.Address).WithReplySize(shardBytes), &protocol.EncodeFragmentRequest{
+					ClusterId: request.Stage.ClusterId, VolumeId: source.Replica.GetVolumeId(),
+					TransactionId: source.Replica.GetTransactionId(), Fragment: description,
+				}, nil)
+			return payload, err
+		})
 	request.Stage.Checksum = protocol.ComputeChunkChecksum(fragment.Bytes())
 	return fragment, err
 }

@@ -57,6 +57,7 @@ type volume struct {
 	copyTimeouts sync.Map
 	slowSources  slowSources
 	readWindows  readWindows
+	sourceChunks sourceChunks
 }
 
 // Run serves the volume until ctx is done, its disk fails or the cluster refuses it.
@@ -172,6 +173,7 @@ func (v *volume) addHandlers(server *rpc.Server) {
 	protocol.MethodPollVotes.Handle(server, v.handlePollVotes)
 	protocol.MethodDeleteReplicas.Handle(server, v.handleDeleteReplicas)
 	protocol.MethodCopy.Handle(server, v.handleCopy)
+	protocol.MethodEncodeFragment.HandleWithPayload(server, v.handleEncodeFragment)
 	protocol.MethodVerifyStripe.Handle(server, v.handleVerifyStripe)
 	protocol.MethodExtendCopies.Handle(server, v.handleExtendCopies)
 	protocol.MethodCheckReplicas.Handle(server, v.handleCheckReplicas)

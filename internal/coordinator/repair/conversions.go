@@ -87,12 +87,8 @@ func (t *throttle) admitConversion(ctx context.Context, job txn.Conversion) erro
 		costBytes := int(slowdown * float64(max(byteCount, minCopyCostBytes)))
 		return waitForBytes(ctx, costBytes, t.getLimits(senderID).outgoingBytes, t.getLimits(receiverID).incomingBytes)
 	}
-	for index, destination := range job.Destinations {
-		readBytes := shardBytes
-		if index >= job.Layout.CountRequired() {
-			readBytes = job.Chunk.Size
-		}
-		if err := cmp.Or(waitForTransfer(job.Sources[0].Replica.VolumeId, destination.VolumeId, readBytes),
+	for _, destination := range job.Destinations {
+		if err := cmp.Or(waitForTransfer(job.Sources[0].Replica.VolumeId, destination.VolumeId, shardBytes),
 			waitForTransfer(destination.VolumeId, job.Verifier.VolumeId, shardBytes)); err != nil {
 			return err
 		}

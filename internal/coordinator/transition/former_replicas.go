@@ -85,7 +85,8 @@ func (m *Manager) dropUpTo(
 
 // dropVerified is the only proposer of DropFormerReplicas, and enforces its invariant (R29): a stripe loses its former
 // replicas only if its volumes have just read enough intact fragments for the margin of 3 replicas. The absence of
-// damage reports is no evidence, because nothing may have read the stripe since its conversion.
+// damage reports is no evidence, because nothing may have read the stripe since its conversion. A fragment's own
+// checksum suffices: the conversion has decoded these fragments from disk, and a copy must match the row's checksum.
 func (m *Manager) dropVerified(
 	ctx context.Context, checker *repair.FragmentChecker, stripes []repair.OwnedChunk,
 ) (droppedCount int, _ error) {
