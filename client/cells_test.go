@@ -423,6 +423,20 @@ func TestGetLeavesAFormerOwnerThatIsDown(t *testing.T) {
 	})
 }
 
+func TestIdleClientDoesNotWaitForARetiredCell(t *testing.T) {
+	runWithCells(t, func(t *testing.T, store *fixture, cells *clustertest.Cells) {
+		key := findKeyInCell("photo", 0)
+		store.putContent(key, []byte("content"))
+		moveSlots(t, cells.Cells[0], cells.Cells[1], slot.DivideEqually(0, cellCount))
+		time.Sleep(1100 * time.Millisecond)
+		isolateCell(cells.Cells[0])
+		startTime := time.Now()
+		store.requireContent(key, []byte("content"))
+		store.putContent(key, []byte("later"))
+		require.Less(t, time.Since(startTime), 100*time.Millisecond)
+	})
+}
+
 func TestEmptiedFirstCellDoesNotAnswerForTheOthers(t *testing.T) {
 	runWithCells(t, func(t *testing.T, running *fixture, cells *clustertest.Cells) {
 		key, lostKey := findKeyInCell("photo", 1), findKeyInCell("photo", 0)

@@ -75,6 +75,7 @@ func New(config Config) (*Client, error) {
 	client.cells = routing.NewCells(client.rpcClient, seeds, func(router *routing.Router) *cellClient {
 		return client.newCellClient(router, &config)
 	})
+	go client.cells.RefreshMap()
 	if err := client.registerMetrics(config.Registerer); err != nil {
 		_ = client.Close()
 		return nil, fmt.Errorf("register client metrics: %w", err)

@@ -35,6 +35,7 @@ without moves. A program of 33daf671 is refused by the cluster version. [The mea
 
 ## Cost
 
-- A get that is routed by a stale map to a former owner that is down succeeds only after about 3.5 s.
+- A get that is routed by a stale map to a former owner that is down succeeds only after about 3.5 s. At first a map changed only with a refusal, so the first request after a cell's retirement always
+  met that. A client of several cells now polls each once a second, which leaves an owner that fails within a second of its hand-over. Ending the calls that wait would need a context per call, on every get.
 - Gateways report their status to the first cell only.
 - The rate of listings does not grow with the cells.

@@ -103,12 +103,12 @@ that 'zalstore bucket policy' allows.`,
 			config.Registerer, config.SetReadiness = environment.monitor.Registry, environment.monitor.SetReadiness
 			config.IsDraining = environment.monitor.IsStopping
 			config.RequestLogger, config.WriteThroughLog = requestLogger, logWriter.WriteThrough
-			defer startGatewayReports(ctx, &config, clientConfig.FailureDomain, environment)()
-			stopNotifier, err := startNotifier(ctx, &config, clientConfig.OtherCells, environment)
+			seeds, err := listGatewaySeeds(clientConfig.OtherCells, environment)
 			if err != nil {
 				return err
 			}
-			defer stopNotifier()
+			defer startGatewayReports(ctx, &config, seeds, clientConfig.FailureDomain, environment)()
+			defer startNotifier(ctx, &config, seeds, environment)()
 			return gateway.Run(environment.monitor.DelayShutdown(ctx, shutdownDelay), config)
 		})
 	}

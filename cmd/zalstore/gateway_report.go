@@ -15,16 +15,17 @@ import (
 	"github.com/zalvora/zalstore/internal/gateway"
 	"github.com/zalvora/zalstore/internal/gateway/notify"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
 )
 
 // startGatewayReports makes the gateway of config appear in 'zalstore status' until stop is called.
 func startGatewayReports(
-	ctx context.Context, config *gateway.Config, failureDomain string, environment nodeEnvironment,
+	ctx context.Context, config *gateway.Config, seeds []routing.Seed, failureDomain string, environment nodeEnvironment,
 ) (stop func()) {
 	var expiryUnixSeconds, clockOffset atomic.Int64
 	config.GetClockOffset = func() time.Duration { return time.Duration(clockOffset.Load()) }
 	config.SetCertificateExpiry = func(expiry time.Time) { expiryUnixSeconds.Store(expiry.Unix()) }
-	name, admin := formatGatewayName(config.ListenAddress), environment.newOperator(environment.network)
+	name, admin := formatGatewayName(config.ListenAddress), operator.NewCells(environment.network, seeds)
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var reporter sync.WaitGroup
 	reporter.Go(func() {
@@ -44,19 +45,20 @@ func startGatewayReports(
 	}
 }
 
-// startNotifier delivers bucket notifications beside the gateway of config until ctx ends or stop is called.
-func startNotifier(
-	ctx context.Context, config *gateway.Config, otherCells []client.CellConfig, environment nodeEnvironment,
-) (stop func(), _ error) {
+// listGatewaySeeds returns the seeds of a gateway whose client knows otherCells.
+func listGatewaySeeds(otherCells []client.CellConfig, environment nodeEnvironment) ([]routing.Seed, error) {
 	access := environment.clusterAccess
 	access.otherCells = nil
 	for _, cell := range otherCells {
 		access.otherCells = append(access.otherCells, manifest.Cell(cell))
 	}
-	seeds, err := access.listSeeds()
-	if err != nil {
-		return nil, err
-	}
+	return access.listSeeds()
+}
+
+// startNotifier delivers bucket notifications beside the gateway of config until ctx ends or stop is called.
+func startNotifier(
+	ctx context.Context, config *gateway.Config, seeds []routing.Seed, environment nodeEnvironment,
+) (stop func()) {
 	notifierConfig := notify.Config{
 		Network: environment.network, Seeds: seeds, Name: formatGatewayName(config.ListenAddress), Region: config.Region,
 		Logger: config.Logger, Registerer: config.Registerer,
@@ -67,7 +69,7 @@ func startNotifier(
 	return func() {
 		cancel()
 		notifier.Wait()
-	}, nil
+	}
 }
 
 // formatGatewayName returns protocol.GatewayReport.Name.

@@ -40,6 +40,12 @@ func TestOutagesOfCells(t *testing.T) {
 	report := s.GetReport()
 	require.Equal(t, []health.State{health.StateDown, health.StateHealthy, health.StateHealthy},
 		[]health.State{report.Cells[0].State, report.Cells[1].State, report.Cells[2].State}, "%q", report.Problems)
+	testcluster.WaitUntil(t, func() error {
+		if gateways := s.GetReport().Gateways; len(gateways) != len(s.Gateways) {
+			return fmt.Errorf("the status has the gateways %v, expected %d", gateways, len(s.Gateways))
+		}
+		return nil
+	})
 	require.Contains(t, s.Run("key", "revoke", "--yes", key.ID).Stderr, "revoked in 2 of 3 cells")
 	testcluster.WaitUntil(t, func() error {
 		_, err := testcluster.NewS3Client(access).GetBytes(t.Context(), bucket, "key")

@@ -61,3 +61,14 @@ func TestMergedReportAddsUpTheCells(t *testing.T) {
 	total.WriteText(&text)
 	require.Contains(t, text.String(), "\n5\tdegraded\t2048\t0\t")
 }
+
+func TestGatewayIsListedOnceAndDownOnlyIfNoCellHearsIt(t *testing.T) {
+	newReport := func(firstState State) *Report {
+		report := &Report{Gateways: []GatewayReport{{Name: "a", State: firstState}, {Name: "b", State: StateDown}}}
+		report.AssessHealth()
+		return report
+	}
+	merged := MergeReports([]CellReport{{Number: 0}, {Number: 1}}, []*Report{newReport(StateDown), newReport(StateReady)})
+	require.Equal(t, []GatewayReport{{Name: "a", State: StateReady}, {Name: "b", State: StateDown}}, merged.Gateways)
+	require.Equal(t, 1, strings.Count(strings.Join(merged.Warnings, "\n"), "has stopped reporting"), merged.Warnings)
+}

@@ -23,7 +23,7 @@ type Check struct {
 }
 
 // Checks lists every check in the order of the output.
-var Checks = slices.Concat(clusterChecks, cellChecks)
+var Checks = slices.Concat(clusterChecks, cellChecks, gatewayChecks)
 
 // clusterChecks concern several cells together.
 var clusterChecks = []Check{
@@ -32,6 +32,12 @@ var clusterChecks = []Check{
 	{SeverityProblem, describeUnconfirmedCells, "ZalstoreCellUnconfirmed", "A restarted cell is unconfirmed"},
 	{SeverityProblem, describeMisownedSlots, "ZalstoreSlotsWithoutOneOwner", "Slots lack exactly one owner"},
 	{SeverityWarning, describeOldCopies, "ZalstoreSlotCopiesKept", "A copy of slots remains"},
+}
+
+// gatewayChecks concern the gateways, which every cell lists.
+var gatewayChecks = []Check{
+	{SeverityWarning, describeFailedGateways, "ZalstoreNodeDown", "A gateway fails"},
+	{SeverityWarning, describeExpiringCertificates, "ZalstoreCertificateExpiring", "A gateway fails"},
 }
 
 // cellChecks concern one cell.
@@ -68,8 +74,6 @@ var cellChecks = []Check{
 	{SeverityProblem, describeUnreachableVolumes, "ZalstoreVolumesUnreachable", "A volume fails"},
 
 	{SeverityWarning, describeUnreadyNodes, "ZalstoreNodeDown", "A node is slow or not ready"},
-	{SeverityWarning, describeFailedGateways, "ZalstoreNodeDown", "A gateway fails"},
-	{SeverityWarning, describeExpiringCertificates, "ZalstoreCertificateExpiring", "A gateway fails"},
 	{SeverityWarning, describeSlowNodes, "ZalstoreNodesSlow", "A node is slow or not ready"},
 	{SeverityWarning, describeRestartLoops, "ZalstoreNodeDown", "A volume fails"},
 	{SeverityWarning, describeDowntime, "ZalstoreNodeDown", "A volume fails"},
@@ -120,7 +124,7 @@ func (r *Report) AssessHealth() {
 	r.Problems, r.Warnings = []string{}, []string{}
 	checks := Checks
 	if r.isMerged {
-		checks = clusterChecks
+		checks = slices.Concat(clusterChecks, gatewayChecks)
 	}
 	for _, check := range checks {
 		switch line := check.Describe(r); {

@@ -3,6 +3,8 @@ package health
 import (
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -92,5 +94,19 @@ func (r *Report) writeGateways(table io.Writer) {
 	}
 	if omittedCount > 0 {
 		fmt.Fprintf(table, "%d gateways\t%s\n", omittedCount, StateReady)
+	}
+}
+
+// addGateways merges the gateways of a cell into r. Each reports to every cell, and is down only if none hears it.
+func (r *Report) addGateways(gateways []GatewayReport) {
+	for _, gateway := range gateways {
+		index, isListed := slices.BinarySearchFunc(r.Gateways, gateway.Name, func(other GatewayReport, name string) int {
+			return strings.Compare(other.Name, name)
+		})
+		if !isListed {
+			r.Gateways = slices.Insert(r.Gateways, index, gateway)
+		} else if r.Gateways[index].State == StateDown {
+			r.Gateways[index] = gateway
+		}
 	}
 }

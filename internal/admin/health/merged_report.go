@@ -51,7 +51,9 @@ func (r *Report) addCell(cell *CellReport, report *Report) {
 		}
 	}
 	addPrefix(&r.cellProblems, report.Problems...)
-	addPrefix(&r.cellWarnings, report.Warnings...)
+	addPrefix(&r.cellWarnings, slices.DeleteFunc(slices.Clone(report.Warnings), func(line string) bool {
+		return slices.ContainsFunc(gatewayChecks, func(check Check) bool { return check.Describe(report) == line })
+	})...)
 	addPrefix(&r.RefusedRegistrations, report.RefusedRegistrations...)
 	for _, coordinator := range report.Coordinators {
 		coordinator.Cell = &cell.Number
@@ -65,7 +67,7 @@ func (r *Report) addCell(cell *CellReport, report *Report) {
 		cursor.Cell = &cell.Number
 		r.Notifications = append(r.Notifications, cursor)
 	}
-	r.Gateways = append(r.Gateways, report.Gateways...)
+	r.addGateways(report.Gateways)
 	r.SuspendedLifecycles = slices.Compact(slices.Sorted(slices.Values(
 		append(r.SuspendedLifecycles, report.SuspendedLifecycles...))))
 	r.SuspendedRemovals = slices.Compact(slices.Sorted(slices.Values(

@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
@@ -24,7 +26,10 @@ func TestGatewayMeasuresItsClockAgainstMostCoordinators(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
 		var actual time.Duration
-		f.Admin.ReportGateway(ctx, func() *protocol.GatewayReport { return &protocol.GatewayReport{} },
+		seeds := []routing.Seed{{Addresses: f.Cluster.CoordinatorAddresses}}
+		cells := operator.NewCells(f.Cluster.NewNetwork("gateway"), seeds)
+		defer cells.Close()
+		cells.ReportGateway(ctx, func() *protocol.GatewayReport { return &protocol.GatewayReport{} },
 			func(offset time.Duration) { actual = offset })
 		require.InDelta(t, 8*time.Hour, actual, float64(2*time.Second))
 	})
