@@ -11,8 +11,6 @@ import (
 
 const (
 	reportTimeout = time.Second
-	// viewInterval is the time between two attempts to learn the version of a cell that is down or not raised.
-	viewInterval = 2 * time.Second
 	// maxTestResultCount exceeds the number of tests that a leader runs at once.
 	maxTestResultCount = 64
 )
@@ -33,16 +31,12 @@ func (n *notifier) newReporter(router *routing.Router) *reporter {
 
 // run keeps delivering while its reports fail, which at worst causes duplicates.
 func (r *reporter) run(ctx context.Context) {
-	for delay := time.Duration(0); async.Sleep(ctx, delay); {
+	for isRunning := true; isRunning; isRunning = async.Sleep(ctx, protocol.NotifierReportInterval) {
 		if r.router.GetClusterVersion() < protocol.ClusterVersion3 {
-			r.router.RequestViews()
-			delay = min(max(2*delay, minRetryDelay), viewInterval)
-			continue
-		}
-		if assignments, err := r.sendReport(ctx, false); err == nil {
+			r.router.RequestViews() // The cell has not answered yet, or may be raised.
+		} else if assignments, err := r.sendReport(ctx, false); err == nil {
 			r.followAssignments(ctx, assignments)
 		}
-		delay = protocol.NotifierReportInterval
 	}
 	if r.deliveries != nil {
 		_, _ = r.sendReport(context.WithoutCancel(ctx), true) // After a failure, the leader notices the silence.
