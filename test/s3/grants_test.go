@@ -28,6 +28,7 @@ func (s *s3Suite) TestGrantAllowsOnlyItsActions() {
 		{"DELETE", "absent?versionId=" + absentVersionID, "", client.ActionDeleteVersion},
 		{"POST", "?delete", "<Delete><Object><Key>absent</Key></Object></Delete>", client.ActionDelete},
 		{"PUT", "", "", client.ActionConfigure}, {"DELETE", "", "", client.ActionConfigure},
+		{"PUT", "?notification", "", client.ActionAdminister},
 		{"PUT", "?lifecycle", "", client.ActionAdminister}, {"DELETE", "?lifecycle", "", client.ActionAdminister},
 		{"PUT", "?policy", "{}", client.ActionAdminister}, {"DELETE", "?policy", "", client.ActionAdminister},
 		{"PUT", "?versioning", "", client.ActionAdminister}, {"DELETE", "?cors", "", client.ActionConfigure},

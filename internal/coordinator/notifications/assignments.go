@@ -25,6 +25,8 @@ type cursorName struct{ bucket, target string }
 type notifier struct {
 	name       string
 	reportTime time.Time
+	// hasFailed means that a cursor was taken from it. Balancing gives it none, because it may reach no target.
+	hasFailed bool
 	// tests holds the messages for its next reply.
 	tests []*protocol.WebhookMessage
 }
@@ -35,9 +37,7 @@ type assignment struct {
 	owner *notifier
 	// failureTime is when owner first reported the failure that lasts, or zero.
 	failureTime time.Time
-	// hasFailedOver exempts the cursor from balancing, which could return it to a gateway that cannot reach its target.
-	hasFailedOver bool
-	lastError     string
+	lastError   string
 	// proposed is the last checkpoint that was proposed without an error.
 	proposed *protocol.NotificationCheckpoint
 }
@@ -130,8 +130,8 @@ func (t *assignmentTable) assignCursors() {
 		case cursor.owner == nil:
 		case !cursor.failureTime.IsZero() && time.Since(cursor.failureTime) > failureTimeout && len(live) > 1:
 			offset := 1 + rand.IntN(len(live)-1)
-			next, cursor.hasFailedOver = live[(slices.Index(live, cursor.owner)+offset)%len(live)], true
-		case !isBalanced && !cursor.hasFailedOver && cursorCounts[cursor.owner] > cursorCounts[leastLoaded]+1:
+			next, cursor.owner.hasFailed = live[(slices.Index(live, cursor.owner)+offset)%len(live)], true
+		case !isBalanced && !leastLoaded.hasFailed && cursorCounts[cursor.owner] > cursorCounts[leastLoaded]+1:
 			isBalanced = true
 		default:
 			continue
