@@ -16,6 +16,11 @@ through each interface. The dashboard's queries had only been parsed, and no nod
 Thumbnails have a bucket of their own, without versioning, so the worker does not see its own events. It acts on a key's
 current state instead of the event, and so handles undelete, expiry and erasure without code for any of them.
 
+The first worker followed the feed with the Go client, so the program that decodes untrusted images held `client.secret`, which
+can erase every version. It now receives [notifications](notifications.md) and has an S3 key, and the run takes 46 s on 3 busy cores. A listing after
+lost events can outlast a request, so the worker answers at once and records the need in a file. Listing at every start would need no
+file, but costs a full scan for each restart.
+
 Erasure does not propagate: a versioned destination only gets delete markers. That also protects the copy from a
 mistaken erasure, so the guide erases on both sites.
 

@@ -8,6 +8,17 @@ start_process() {
   pids+=($!)
 }
 
+# exec_as NAME COMMAND... replaces the shell by COMMAND, which gets the credentials in NAME.env and not the cluster's.
+exec_as() {
+  local variables
+  read -rd "" -a variables <"$1.env" || true # The status is 1 at the end of the file.
+  exec env -u ZALSTORE_CLUSTER "${variables[@]}" "${@:2}"
+}
+
+run_as() {
+  (exec_as "$@")
+}
+
 # clean_up DIRECTORY is the exit trap. After a failure it prints the end of each log.
 clean_up() {
   (($? == 0)) || tail -n 20 "$1"/*.log >&2 || true

@@ -2,18 +2,18 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"log"
 	"os"
+	"sync"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/google/renameio/v2"
-
-	"github.com/zalvora/zalstore/client"
 )
 
 const (
@@ -22,60 +22,90 @@ const (
 	cacheControl = "public, max-age=2"
 )
 
-// makeThumbnails follows the feed of photoBucket until an error. It saves the cursor after its work, so a restart may
-// repeat an event and never misses one.
-func makeThumbnails(ctx context.Context, manifestPath, cursorPath string) error {
-	config, err := client.ReadConfig(manifestPath)
-	if err != nil {
-		return err
-	}
-	store, err := client.New(config)
-	if err != nil {
-		return err
-	}
-	defer store.Close()
-
-	cursor, err := os.ReadFile(cursorPath)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	for event, err := range store.Watch(ctx, photoBucket, cmp.Or(client.Cursor(cursor), client.FromOldest)) {
-		if err != nil {
-			return err
-		}
-		if event.Kind == client.EventPut || event.Kind == client.EventDelete {
-			if err := updateThumbnail(ctx, store, event.Object.Key); err != nil {
-				return fmt.Errorf("update the thumbnail of %q: %w", event.Object.Key, err)
-			}
-		}
-		if err := renameio.WriteFile(cursorPath, []byte(event.Cursor), 0o600); err != nil {
-			return err
-		}
-	}
-	return nil
+// thumbnailer keeps a thumbnail for each photo, under the same key.
+type thumbnailer struct {
+	store *s3.Client
+	// updateMutex keeps an update from overwriting the result of a later one. A real service would lock each key.
+	updateMutex sync.Mutex
+	// The file at requestedPath exists from a loss of events until a listing begins, and then has runningPath until that
+	// ends. A listing takes longer than a message may, and must survive a restart.
+	requestedPath, runningPath string
 }
 
-// updateThumbnail acts on the current state of key, which may be later than the event, so a repetition is harmless.
-func updateThumbnail(ctx context.Context, store *client.Client, key string) error {
-	photo, err := store.Get(ctx, photoBucket, key, nil)
-	if errors.Is(err, client.ErrKeyNotFound) {
-		return store.Delete(ctx, thumbnailBucket, key, nil)
+func newThumbnailer(store *s3.Client, markerPath string) *thumbnailer {
+	return &thumbnailer{store: store, requestedPath: markerPath, runningPath: markerPath + ".running"}
+}
+
+// updateThumbnail acts on the current state of key, so neither the order of events nor a repetition matters.
+func (t *thumbnailer) updateThumbnail(ctx context.Context, key string) error {
+	t.updateMutex.Lock()
+	defer t.updateMutex.Unlock()
+	photo, err := t.store.GetObject(ctx, &s3.GetObjectInput{Bucket: new(photoBucket), Key: &key})
+	if _, isAbsent := errors.AsType[*types.NoSuchKey](err); isAbsent {
+		return t.deleteThumbnail(ctx, key)
 	} else if err != nil {
 		return err
 	}
-	defer photo.Close()
+	defer photo.Body.Close()
 	// Reading before decoding keeps an outage from being mistaken for an invalid image.
-	content, err := io.ReadAll(io.LimitReader(photo, maxPhotoBytes))
+	content, err := io.ReadAll(io.LimitReader(photo.Body, maxPhotoBytes))
 	if err != nil {
 		return err
 	}
 	thumbnail, err := shrinkImage(content)
 	if err != nil {
 		log.Printf("key %q gets no thumbnail: %v", key, err)
-		return store.Delete(ctx, thumbnailBucket, key, nil)
+		return t.deleteThumbnail(ctx, key)
 	}
-	_, err = store.Put(ctx, thumbnailBucket, key, bytes.NewReader(thumbnail), &client.PutOptions{
-		Headers: map[string]string{"Content-Type": "image/jpeg", "Cache-Control": cacheControl},
+	_, err = t.store.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: new(thumbnailBucket), Key: &key, Body: bytes.NewReader(thumbnail),
+		ContentType: new("image/jpeg"), CacheControl: new(cacheControl),
 	})
 	return err
+}
+
+func (t *thumbnailer) deleteThumbnail(ctx context.Context, key string) error {
+	_, err := t.store.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: new(thumbnailBucket), Key: &key})
+	return err
+}
+
+// requestListing returns once it is certain that a later listing will update every key.
+func (t *thumbnailer) requestListing() error {
+	log.Print("events were lost, so all keys will be listed")
+	return renameio.WriteFile(t.requestedPath, nil, 0o600)
+}
+
+// runListings repeats each requested listing until it has succeeded.
+func (t *thumbnailer) runListings(ctx context.Context) {
+	for range time.Tick(time.Second) {
+		err := os.Rename(t.requestedPath, t.runningPath)
+		if errors.Is(err, fs.ErrNotExist) {
+			_, err = os.Stat(t.runningPath)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		// The second bucket has the thumbnails whose photos are gone.
+		if err = errors.Join(err, t.updateKeysOf(ctx, photoBucket), t.updateKeysOf(ctx, thumbnailBucket)); err == nil {
+			err = os.Remove(t.runningPath)
+		}
+		if err != nil {
+			log.Printf("the listing will be repeated: %v", err)
+		}
+	}
+}
+
+func (t *thumbnailer) updateKeysOf(ctx context.Context, bucket string) error {
+	for pages := s3.NewListObjectsV2Paginator(t.store, &s3.ListObjectsV2Input{Bucket: &bucket}); pages.HasMorePages(); {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return err
+		}
+		for _, object := range page.Contents {
+			if err := t.updateThumbnail(ctx, *object.Key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -15,7 +15,7 @@ import (
 func TestPhotoServiceExample(t *testing.T) {
 	example := testcluster.Command{
 		Executable: "../../examples/photo-service/run", Timeout: 10 * time.Minute,
-		Environment: []string{fmt.Sprint("BASE_PORT=", testcluster.ReservePorts(t, 41))},
+		Environment: []string{fmt.Sprint("BASE_PORT=", testcluster.ReservePorts(t, 42))},
 	}
 	require.Contains(t, example.MustRun(t), "Every step has passed")
 }
