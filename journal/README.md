@@ -191,6 +191,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Undelete, and who may remove a version](undelete.md)
 - [Lifecycle expiry](lifecycle.md)
 - [Temporary credentials](temporary-credentials.md)
+- [Bucket notifications](notifications.md)
 - [The change feed](change-feed.md)
 - [The mirror](mirror.md)
 - [The same access keys at a second site](key-import.md)

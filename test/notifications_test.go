@@ -147,7 +147,8 @@ func TestSDKRequestsCauseTheirEvents(t *testing.T) {
 	upload, err := w.sdk.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: new("parts")})
 	require.NoError(t, err)
 	part, err := w.sdk.UploadPartCopy(ctx, &s3.UploadPartCopyInput{
-		Bucket: bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)), CopySource: new("photos/large"),
+		Bucket: bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)),
+		CopySource: new("photos/large"),
 	})
 	require.NoError(t, err)
 	completed, err := w.sdk.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
@@ -177,7 +178,8 @@ func TestSDKRequestsCauseTheirEvents(t *testing.T) {
 		}}},
 	}}}
 	require.NoError(t, w.configure(configuration))
-	stored, err := w.sdk.GetBucketNotificationConfiguration(ctx, &s3.GetBucketNotificationConfigurationInput{Bucket: bucket})
+	stored, err := w.sdk.GetBucketNotificationConfiguration(ctx,
+		&s3.GetBucketNotificationConfigurationInput{Bucket: bucket})
 	require.NoError(t, err)
 	require.Equal(t, configuration.TopicConfigurations, stored.TopicConfigurations)
 	require.Empty(t, stored.QueueConfigurations)

@@ -94,10 +94,14 @@ and to those in an --allow-network.`,
 			return usageError{err}
 		}
 		change := &protocol.SetNotificationTarget{Name: target.Name, Target: target, Replaces: *replaces}
-		if err := admin.SetTarget(ctx, change); err != nil {
+		switch err := admin.SetTarget(ctx, change); {
+		case err == nil:
+			return output.PrintLine(result, "%s", text)
+		case !*replaces && protocol.GetCode(err) == protocol.Code_PRECONDITION_FAILED:
+			return fmt.Errorf("%w; change it with --replace, or remove it first to get a new secret", err)
+		default:
 			return err
 		}
-		return output.PrintLine(result, "%s", text)
 	})
 	return command
 }

@@ -17,8 +17,8 @@ const userPolicy = `{"Version": "2012-10-17", "Statement": [
   {"Effect": "Allow", "Action": "s3:ListBucket", "Resource": "arn:aws:s3:::%[1]s",
    "Condition": {"StringLike": {"s3:prefix": "%[2]s*"}}}]}`
 
-// issueCredentials prints what a backend gives to the phone of a signed-in user. For 15 minutes, that can upload, list and
-// read the user's photos, which do not pass through the backend.
+// issueCredentials prints what a backend gives to the phone of a signed-in user. For 15 minutes, that can upload,
+// list and read the user's photos, which do not pass through the backend.
 func issueCredentials(ctx context.Context, config aws.Config, user string) error {
 	prefix, err := getUserPrefix(user)
 	if err != nil {
@@ -42,8 +42,8 @@ func holdAccount(ctx context.Context, store *s3.Client, user string) error {
 	if err != nil {
 		return err
 	}
-	pages := s3.NewListObjectVersionsPaginator(store, &s3.ListObjectVersionsInput{Bucket: new(photoBucket), Prefix: &prefix})
-	for pages.HasMorePages() {
+	listing := &s3.ListObjectVersionsInput{Bucket: new(photoBucket), Prefix: &prefix}
+	for pages := s3.NewListObjectVersionsPaginator(store, listing); pages.HasMorePages(); {
 		page, err := pages.NextPage(ctx)
 		if err != nil {
 			return err

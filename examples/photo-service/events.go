@@ -32,8 +32,8 @@ type eventMessage struct {
 	}
 }
 
-// serveEvents receives the notifications of photoBucket. It answers 200 only after its work, so Zalstore repeats a message
-// if this process fails.
+// serveEvents receives the notifications of photoBucket. It answers 200 only after its work, so Zalstore repeats a
+// message if this process fails.
 func serveEvents(ctx context.Context, thumbnails *thumbnailer, address, secret string) error {
 	key, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(secret, "whsec_"))
 	if err != nil || len(key) == 0 {

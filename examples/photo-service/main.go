@@ -1,5 +1,5 @@
-// Command photo-service is the application of docs/photo-service.md. The script run, beside this file, uses it. It has no
-// cluster secret, only the S3 access key in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for AWS_ENDPOINT_URL.
+// Command photo-service is the application of docs/photo-service.md. The script run, beside this file, uses it. It has
+// no cluster secret, only the S3 access key in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for AWS_ENDPOINT_URL.
 //
 //	photo-service issue-credentials USER
 //	photo-service make-thumbnails LISTEN_ADDRESS MARKER_FILE    # with WEBHOOK_SECRET

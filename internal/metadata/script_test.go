@@ -100,6 +100,8 @@ func (s *script) runStep(line string) string {
 		return formatResult(s.Lookup(parseMessage(s.t, text, &protocol.LookupRequest{})))
 	case "feed":
 		return s.runFeedRead(text)
+	case "cursors":
+		return s.runCursorStep(text)
 	case "lifecycle":
 		return s.runLifecycleStep(text)
 	case "query":

@@ -15,7 +15,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 ## Cells
 
-[busy-key-blocks-move](busy-key-blocks-move.md)
+[busy-key-blocks-move](busy-key-blocks-move.md), [log-dump-shows-delivered-secrets](log-dump-shows-delivered-secrets.md)
 
 ## Command line
 

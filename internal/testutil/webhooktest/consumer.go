@@ -134,7 +134,9 @@ func (c *Consumer) ListEvents() (events []string) {
 // ListETags returns the ETags of the distinct events of key, in the order of their sequencers.
 func (c *Consumer) ListETags(key string) (etags []string) {
 	records := slices.DeleteFunc(c.ListRecords(), func(record Record) bool { return record.GetKey() != key })
-	slices.SortFunc(records, func(a, b Record) int { return strings.Compare(a.S3.Object.Sequencer, b.S3.Object.Sequencer) })
+	slices.SortFunc(records, func(a, b Record) int {
+		return strings.Compare(a.S3.Object.Sequencer, b.S3.Object.Sequencer)
+	})
 	for _, record := range slices.CompactFunc(records, func(a, b Record) bool { return a.S3.Object == b.S3.Object }) {
 		etags = append(etags, record.S3.Object.ETag)
 	}
