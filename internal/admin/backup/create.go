@@ -30,12 +30,26 @@ func Create(
 	if _, err := os.Lstat(path); err == nil {
 		return nil, fmt.Errorf("%s already exists; choose a new file name", path)
 	}
+	return createAt(ctx, admin, destination{path, func(*Summary) string { return path }}, onProgress)
+}
+
+// destination names the files of a backup.
+type destination struct {
+	// path is the prefix of the temporary and unverified files.
+	path string
+	// getFinalPath returns the path of the verified backup, in the directory of path.
+	getFinalPath func(*Summary) string
+}
+
+func createAt(
+	ctx context.Context, admin *operator.Client, target destination, onProgress operator.ProgressFunc,
+) (*Summary, error) {
 	waitForRecount(ctx, admin, 0, onProgress)
-	summary, err := createFromAnySource(ctx, admin, path, onProgress)
+	summary, err := createFromAnySource(ctx, admin, target, onProgress)
 	// A new epoch may have begun just before the checkpoint.
 	if outdated, ok := errors.AsType[unverifiedSumError](err); ok && outdated.epoch != 0 &&
 		waitForRecount(ctx, admin, outdated.epoch, onProgress) {
-		if summary, err = createFromAnySource(ctx, admin, path, onProgress); err == nil {
+		if summary, err = createFromAnySource(ctx, admin, target, onProgress); err == nil {
 			err = os.Remove(outdated.path)
 		}
 	}
@@ -43,7 +57,7 @@ func Create(
 }
 
 func createFromAnySource(
-	ctx context.Context, admin *operator.Client, path string, onProgress operator.ProgressFunc,
+	ctx context.Context, admin *operator.Client, target destination, onProgress operator.ProgressFunc,
 ) (*Summary, error) {
 	report, err := admin.GetReport(ctx)
 	if err != nil {
@@ -63,7 +77,7 @@ func createFromAnySource(
 	rejectedSources := map[string]string{}
 	var failures error
 	for len(addresses) > 0 {
-		address, summary, err := createFromFirstSource(ctx, admin, addresses, report, path, onProgress)
+		address, summary, err := createFromFirstSource(ctx, admin, addresses, report, target, onProgress)
 		if err == nil {
 			summary.Source, summary.RejectedSources = address, rejectedSources
 			return summary, nil
@@ -105,9 +119,10 @@ func listSources(report *health.Report) (addresses []string) {
 }
 
 func createFromFirstSource(
-	ctx context.Context, admin *operator.Client, addresses []string, report *health.Report, path string,
+	ctx context.Context, admin *operator.Client, addresses []string, report *health.Report, target destination,
 	onProgress operator.ProgressFunc,
 ) (sourceAddress string, _ *Summary, _ error) {
+	path := target.path
 	if err := unix.Access(filepath.Dir(path), unix.W_OK); err != nil {
 		return "", nil, fmt.Errorf("create %s: %w", path, err)
 	}
@@ -135,7 +150,8 @@ func createFromFirstSource(
 		failure := unverifiedSumError{path: path + unverifiedSuffix, epoch: recount.Epoch}
 		return source.address, nil, cmp.Or[error](os.Rename(temporary.file.Name(), failure.path), failure)
 	}
-	summary.ReusedBytes = reusedBytes
+	path = target.getFinalPath(summary)
+	summary.Path, summary.ReusedBytes = path, reusedBytes
 	if err := os.Rename(temporary.file.Name(), path); err != nil {
 		return source.address, nil, err
 	}

@@ -15,14 +15,14 @@ import (
 
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/base/disk"
-	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// fileTimeLayout sorts by time.
 const fileTimeLayout = "20060102T150405.000Z"
 
-// fileNamePattern matches the names that CreateInDirectory gives. Its groups are the cell and the cluster ID.
-var fileNamePattern = regexp.MustCompile(`^cell-(\d+)-\d{8}T\d{6}\.\d{3}Z-([0-9a-f]{16})\.zbak$`)
+// fileNamePattern matches the names that CreateInDirectory gives. Its groups are the cell and the cluster ID. The log
+// index follows them, so that the names sort as the cluster orders its backups. The time does not: runs can overlap,
+// and their clocks can differ.
+var fileNamePattern = regexp.MustCompile(`^cell-(\d+)-([0-9a-f]{16})-\d{16}-\d{8}T\d{6}\.\d{3}Z\.zbak$`)
 
 // Directory holds the backups of all cells of a cluster.
 type Directory struct {
@@ -64,17 +64,18 @@ func CreateInDirectory(
 	if err := directory.Prepare(); err != nil {
 		return nil, err
 	}
-	status, err := admin.GetLeaderStatus(ctx)
+	prefix := filepath.Join(directory.Path, fmt.Sprint("cell-", cell))
+	startTime := time.Now().UTC().Format(fileTimeLayout)
+	summary, err := createAt(ctx, admin, destination{
+		path: fmt.Sprintf("%s-%s.zbak", prefix, startTime),
+		getFinalPath: func(verified *Summary) string {
+			return fmt.Sprintf("%s-%s-%016d-%s.zbak", prefix, verified.ClusterID, verified.AppliedIndex, startTime)
+		},
+	}, onProgress)
 	if err != nil {
 		return nil, err
 	}
-	name := fmt.Sprintf("cell-%d-%s-%s.zbak",
-		cell, time.Now().UTC().Format(fileTimeLayout), protocol.FormatClusterID(status.ClusterId))
-	summary, err := Create(ctx, admin, filepath.Join(directory.Path, name), onProgress)
-	if err != nil {
-		return nil, err
-	}
-	summary.RemovedPaths, err = directory.removeSurplus(name)
+	summary.RemovedPaths, err = directory.removeSurplus(filepath.Base(summary.Path))
 	return summary, err
 }
 
