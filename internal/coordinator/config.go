@@ -11,6 +11,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/chunkcipher"
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/coordinator/handover"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -56,6 +57,8 @@ type Config struct {
 	GetWallTime, GetMonotonicTime func() time.Time
 	// MaxBackupAge is that of transition.Config. It is for tests.
 	MaxBackupAge time.Duration
+	// ExportLimits is for tests.
+	ExportLimits handover.ExportLimits
 	// ServesBeforeRaise lets a test store the data of an earlier release: at a low cluster version, and as plaintext.
 	ServesBeforeRaise bool
 	// InspectStore, if not nil, is called after each change of the metadata and before the next. It is for tests.

@@ -63,7 +63,7 @@ func (c *coordinator) newMoveManager(leader *leadership, logger *slog.Logger) *h
 		CheckIsCurrent: func() error {
 			return cmp.Or(c.checkIsCurrent(time.Now()), c.store.GetCellState().CheckNotReconciling())
 		},
-		Logger: logger,
+		ExportLimits: c.config.ExportLimits, Logger: logger,
 	})
 }
 

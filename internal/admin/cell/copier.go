@@ -153,9 +153,9 @@ func (c *copier) copyKeyWithRetries(ctx context.Context, rows rowPair, uploadIDs
 			rows = pairs[0]
 		}
 		err := c.copyKey(ctx, rows, uploadIDs)
-		// A failed precondition concerns the whole move.
-		if err == nil || attemptCount == maxKeyAttemptCount || protocol.GetCode(err) == protocol.Code_PRECONDITION_FAILED ||
-			backoff.Wait(ctx) != nil {
+		code := protocol.GetCode(err)
+		concernsWholeMove := code == protocol.Code_PRECONDITION_FAILED || code == protocol.Code_CLUSTER_FULL
+		if err == nil || concernsWholeMove || attemptCount == maxKeyAttemptCount || backoff.Wait(ctx) != nil {
 			return err
 		}
 		// The attempt may have removed a version and not its upload.

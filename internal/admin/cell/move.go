@@ -47,6 +47,8 @@ func Move(ctx context.Context, source, destination *operator.Client, slots slot.
 	if options.OnProgress != nil {
 		defer async.StartPeriodic(ctx, ProgressInterval, m.newProgressReporter(options.OnProgress))()
 	}
+	m.advanceExport(ctx)
+	defer async.StartPeriodic(ctx, exportAdvanceInterval, m.advanceExport)()
 	ctx, cancel := context.WithCancel(ctx)
 	defer m.goroutines.Wait()
 	defer cancel()
@@ -61,11 +63,9 @@ type mover struct {
 	// cursors is the destination's logged progress.
 	cursors *protocol.ImportProgress
 	// rescan is nil unless the digests have differed.
-	rescan *rescan
-	// exportAdvanceTime is when the source was last told the journal position.
-	exportAdvanceTime time.Time
-	handOver          handOverSchedule
-	status            sharedStatus
+	rescan   *rescan
+	handOver handOverSchedule
+	status   sharedStatus
 }
 
 // GetMoveState returns the slots and the move of a cell.
@@ -160,6 +160,10 @@ func (m *mover) runUntilOwned(ctx context.Context) error {
 			lastSuccessTime = time.Now()
 		case isPermanent || isLost || ctx.Err() != nil:
 			return err
+		case protocol.GetCode(err) == protocol.Code_CLUSTER_FULL:
+			// Further attempts would take any space that the destination's own clients free.
+			return fmt.Errorf("the destination is full, and its clients cannot write; add space to it, or cancel the move: %w",
+				err)
 		case time.Since(lastSuccessTime) > maxOutageDuration:
 			return fmt.Errorf("no progress for %v; repeat the move to continue it: %w", maxOutageDuration, err)
 		default:
@@ -178,7 +182,8 @@ func (m *mover) loadCursors(ctx context.Context) (isOwned bool, _ error) {
 	case ownsAll(state, m.slots):
 		return true, nil
 	case move.GetMoveId() != m.moveID:
-		return false, permanentError{errors.New("the move has been cancelled")}
+		return false, permanentError{errors.New(
+			"the move has been cancelled: by a command, or because the source's journal had grown too long or old")}
 	case move.Phase == protocol.SlotPhase_SLOT_ACCEPTED:
 		return false, errors.New("the destination has accepted the slots, and waits for the source's decision")
 	default:

@@ -130,9 +130,13 @@ func checkCanMove(ctx context.Context, cell operator.Cell, addedBytes uint64) er
 	if slices.ContainsFunc(status.Volumes, (*protocol.VolumeStatus).GetIsRetaining) {
 		return fmt.Errorf("cell %d retains replicas since a restore: run 'zalstore retained release' first", cell.Number)
 	}
-	if usableBytes := status.Space.GetUsableBytes(); addedBytes > usableBytes {
-		return fmt.Errorf("cell %d has space for %s of content, but the slots have about %s", cell.Number,
-			humanize.IBytes(usableBytes), humanize.IBytes(addedBytes))
+	if addedBytes > 0 && status.PutRefusal != "" {
+		return fmt.Errorf("cell %d refuses puts: %s", cell.Number, status.PutRefusal)
+	}
+	// The rest covers the error of the estimate, and the cell's own puts during the move.
+	if usableBytes := status.Space.GetUsableBytes() / 10 * 9; addedBytes > usableBytes {
+		return fmt.Errorf("cell %d can take %s of content, which is 90%% of its space, but the slots have about %s",
+			cell.Number, humanize.IBytes(usableBytes), humanize.IBytes(addedBytes))
 	}
 	return nil
 }

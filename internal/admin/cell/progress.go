@@ -45,6 +45,12 @@ func (s *sharedStatus) setCursors(cursors *protocol.ImportProgress) {
 	}
 }
 
+func (s *sharedStatus) getJournalPosition() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.cursors.GetJournalPosition()
+}
+
 func (s *sharedStatus) setError(err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// exportAdvanceInterval is the period in which the source may discard the journal that has been copied.
+	// exportAdvanceInterval is the period of advanceExport.
 	exportAdvanceInterval = 10 * time.Second
 	// maxFinalRoundDuration is the longest round that may precede a seal. Writes then wait for about two rounds.
 	maxFinalRoundDuration = 200 * time.Millisecond
@@ -114,13 +114,14 @@ func (m *mover) logCursors(ctx context.Context, next *protocol.ImportProgress) e
 		m.cursors = next
 	}
 	m.status.setCursors(next)
-	if time.Since(m.exportAdvanceTime) < exportAdvanceInterval {
-		return nil
-	}
-	m.exportAdvanceTime = time.Now()
-	return changeMove(ctx, m.source, &protocol.MoveCommand{
-		MoveId: m.moveID, Step: &protocol.MoveCommand_AdvanceExport{AdvanceExport: next.JournalPosition},
-	})
+	return nil
+}
+
+// advanceExport lets the source discard the journal that has been copied. It also keeps the source from cancelling the
+// export, so it runs beside the rounds, of which one can take days for a large object.
+func (m *mover) advanceExport(ctx context.Context) {
+	step := &protocol.MoveCommand_AdvanceExport{AdvanceExport: m.status.getJournalPosition()}
+	_ = changeMove(ctx, m.source, &protocol.MoveCommand{MoveId: m.moveID, Step: step}) // The rounds report an outage.
 }
 
 func (m *mover) copyOutcomes(ctx context.Context) (isCaughtUp bool, _ error) {

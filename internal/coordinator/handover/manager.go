@@ -42,8 +42,9 @@ type Config struct {
 	// CheckNotRolledBack is that of rollback.Checker.
 	CheckNotRolledBack func() error
 	// CheckSpace fails if the coordinators have no room for more rows.
-	CheckSpace func() error
-	Logger     *slog.Logger
+	CheckSpace   func() error
+	ExportLimits ExportLimits
+	Logger       *slog.Logger
 }
 
 // Manager serves the moves of one leader term. It is safe for concurrent use.

@@ -1,6 +1,7 @@
 package handover
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -9,13 +10,21 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-const (
-	// voteTimeout leaves the rest of a second for Unseal and for a client's retry.
-	voteTimeout = 700 * time.Millisecond
-	// An export is cancelled once its journal has maxJournalLength entries, or has not been read for exportIdleTimeout.
-	maxJournalLength  = 1 << 24
-	exportIdleTimeout = 24 * time.Hour
-)
+// voteTimeout leaves the rest of a second for Unseal and for a client's retry.
+const voteTimeout = 700 * time.Millisecond
+
+// ExportLimits say when the leader cancels an export. A field that is 0 has its default.
+type ExportLimits struct {
+	// MaxJournalLength bounds the entries that the command has not yet copied.
+	MaxJournalLength uint64
+	// IdleTimeout bounds the time without a call from the command.
+	IdleTimeout time.Duration
+}
+
+func (l ExportLimits) isExceededBy(move *protocol.Move, logTime int64) bool {
+	return move.JournalEnd-move.JournalStart > cmp.Or(l.MaxJournalLength, 1<<24) ||
+		time.Duration(logTime-move.ActivityLogTime)*time.Millisecond > cmp.Or(l.IdleTimeout, 24*time.Hour)
+}
 
 // attempt is a request for one hand-over.
 type attempt struct {
@@ -82,12 +91,11 @@ func newFailedAttemptError(cause error) error {
 }
 
 func (m *Manager) continueExport(ctx context.Context, move *protocol.Move) error {
-	idleTime := time.Duration(m.config.Proposer.GetLogTime()-move.ActivityLogTime) * time.Millisecond
 	switch {
 	case move.Phase == protocol.SlotPhase_SLOT_SEALED:
 		unseal := &protocol.MoveCommand{Step: &protocol.MoveCommand_Unseal{Unseal: true}}
 		return m.applyDecision(ctx, move, unseal, "unsealed slots without a vote")
-	case move.JournalEnd-move.JournalStart > maxJournalLength || idleTime > exportIdleTimeout:
+	case m.config.ExportLimits.isExceededBy(move, m.config.Proposer.GetLogTime()):
 		return m.cancelMove(ctx, move, "cancelled an export whose journal is not being read")
 	case move.InitialRows == nil:
 		m.startScan(ctx, &m.isSumming, func(ctx context.Context) error { return m.addInitialRows(ctx, move.MoveId) })
