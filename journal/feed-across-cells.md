@@ -27,7 +27,8 @@ the barriers would name positions that no longer exist.
 ## Evidence
 
 `client/feed_cells_test.go` covers the order across moves, trimming, lost cursors and `undelete`. The history checker
-verifies the feed of each cell in the simulation. There is no model of the barriers.
+verifies the feed of each cell in the simulation. `spec/feedbarriers` was written afterwards, and found no fault. It has a counterexample without each of
+the wait, the seal before the offer, the discarded barriers and the inherited positions. It has no restore.
 
 ## Cost
 
