@@ -60,6 +60,14 @@ state, but prolongs the suspension for a large bucket. Its rate is unmeasured.
 - **The volumes' flag was checked only by the commands.** A restore with `--skip-fence` beside stopped volumes, or with the previous release, asked nobody. The volumes then joined metadata from before the first addition, and
   it served all slots. Independent testing found that too. The registration of a moving volume now carries the flag.
 
+## Restores on real processes
+
+    go test ./test -run CellsAreRestoredAtEveryPhase -cell-restores -timeout 30m
+
+Two cells of 3 coordinators and 3 volumes move slots beside puts. At each of 7 steps, from the copy to the end of the drop, the source, the destination or both lose all coordinators, and are restored with the fence
+by the manual's commands. The move's command keeps running. In one run of all 21 cases, the logs showed that each kill preceded the next step. Every acknowledged key was readable afterwards, the move could be repeated, and
+`fsck --deep` was clean. The bucket has no versioning, and the puts write only new keys.
+
 ## Limits
 
 A lost cell that was started again served its old slots, and so did metadata without a cell list once it had declared all of its volumes lost.
