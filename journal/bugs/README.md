@@ -15,7 +15,8 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 ## Cells
 
-[busy-key-blocks-move](busy-key-blocks-move.md), [log-dump-shows-delivered-secrets](log-dump-shows-delivered-secrets.md)
+[busy-key-blocks-move](busy-key-blocks-move.md), [interrupted-addition-cannot-be-repeated](interrupted-addition-cannot-be-repeated.md),
+[move-limits-misfire](move-limits-misfire.md), [log-dump-shows-delivered-secrets](log-dump-shows-delivered-secrets.md)
 
 ## Command line
 

@@ -101,12 +101,7 @@ func joinCluster(ctx context.Context, home, joining *cell) error {
 	if home.report.RootKeyHash == 0 {
 		return errors.New("the cluster has no root key: run 'zalstore cluster-version raise'")
 	}
-	// An interrupted addition may have given the cell list to the new cell, and not yet to the others.
-	isHome := func(record *protocol.CellRecord) bool {
-		return record.Cell == home.number && record.ClusterId == home.report.Record.ClusterId
-	}
-	if state := joining.report.State; state.GetCell() == joining.number && home.report.State.GetIsFenced() &&
-		slices.ContainsFunc(state.GetList().GetCells(), isHome) {
+	if joining.isUnusedCellOf(home) {
 		return nil
 	}
 	record := joining.report.Record.CloneVT()
@@ -120,6 +115,15 @@ func joinCluster(ctx context.Context, home, joining *cell) error {
 		return err
 	}
 	return joining.readReport(ctx)
+}
+
+// isUnusedCellOf reports whether c has a cell list with home, and no rows of any slot. An interrupted addition leaves
+// that state if it has resumed only c, even after a reconciliation of the other cells.
+func (c *cell) isUnusedCellOf(home *cell) bool {
+	state := c.report.State
+	isPresent := func(phase protocol.SlotPhase) bool { return phase != protocol.SlotPhase_SLOT_ABSENT }
+	return state.GetCell() == c.number && c.report.SlotTable.SelectSlots(isPresent).IsEmpty() &&
+		state.GetList().FindCell(home.number).GetClusterId() == home.report.Record.ClusterId
 }
 
 // admitCell reconciles cells, of which none has lost anything.

@@ -286,7 +286,8 @@ func TestHomeCellShowsTheSuspendedRulesOfARolledBackCell(t *testing.T) {
 	})
 }
 
-func TestAdditionCanBeRepeatedAfterOnlyTheNewCellHasTheList(t *testing.T) {
+// checkAdditionIsRepeated interrupts an addition once only the new cell has the list, calls intervene, and repeats it.
+func checkAdditionIsRepeated(t *testing.T, intervene func(*fixture)) {
 	runWithSeparateCells(t, 2, func(t *testing.T, f *fixture) {
 		// The delay lets the new cell apply each step first.
 		for _, node := range f.cluster.Cells[0].Coordinators {
@@ -304,10 +305,23 @@ func TestAdditionCanBeRepeatedAfterOnlyTheNewCellHasTheList(t *testing.T) {
 		}
 		f.putKeys("during")
 		f.cluster.Fabric.Heal()
+		intervene(f)
 		require.NoError(t, f.cluster.AddCell(t, 1))
 		f.connectClients()
 		require.NoError(t, f.store.CreateBucket(t.Context(), "later"))
 		require.NoError(t, f.moveSlots(t.Context(), 0, 1))
 		f.requireIntact()
+	})
+}
+
+func TestAdditionCanBeRepeatedAfterOnlyTheNewCellHasTheList(t *testing.T) {
+	checkAdditionIsRepeated(t, func(*fixture) {})
+}
+
+func TestAdditionCanBeRepeatedAfterAReconciliationWithoutTheNewCell(t *testing.T) {
+	checkAdditionIsRepeated(t, func(f *fixture) {
+		_, err := reconcile.Run(f.t.Context(), f.cluster.NewReconcileConfig(0), reconcile.Options{})
+		require.NoError(f.t, err)
+		require.NoError(f.t, f.store.SetVersioning(f.t.Context(), bucket, client.VersioningEnabled))
 	})
 }
