@@ -170,6 +170,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [The CPU time and the garbage of a request](cost-of-a-request.md)
 - [Garbage collection set the p99](gateway-garbage-collection.md)
 - [Go runtime settings of a node](go-runtime-settings.md)
+- [GOMAXPROCS that follows the load](adaptive-gomaxprocs.md)
 - [CPU time of an idle cluster](idle-cpu.md)
 
 ## Security

@@ -18,6 +18,7 @@ import (
 
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/goheap"
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/setting"
+	"github.com/zalvora/zalstore/internal/base/gomaxprocs"
 	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/base/monitor"
 	"github.com/zalvora/zalstore/internal/base/tcp"
@@ -42,6 +43,7 @@ type nodeFlags struct {
 	metricsAddress  string
 	heap            goheap.Settings
 	gcHeadroomBytes int64
+	minCoreCount    uint16
 	maxCoreCount    uint16
 
 	// The remaining fields are set by addStorageFlags.
@@ -64,6 +66,8 @@ func addNodeFlags(command *cobra.Command, defaultListenAddress string, defaultGC
 		"memory to allocate between garbage collections, on top of what GOGC allows")
 	flags.Uint16Var(&f.maxCoreCount, "max-cores", 0,
 		"`number` of cores that run Go code at once, as in GOMAXPROCS (default all)")
+	flags.Uint16Var(&f.minCoreCount, "min-cores", 1,
+		"lowest `number` to which a node with little load reduces --max-cores, which saves CPU time")
 	return f
 }
 
@@ -162,6 +166,10 @@ func (f *nodeFlags) runNode(ctx context.Context, runRole func(context.Context, n
 	server := monitor.NewServer(access.secret, string(f.role), getVersion())
 	monitorContext, stopMonitor := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		gomaxprocs.Run(monitorContext, int(f.minCoreCount))
+		return nil
+	})
 	group.Go(func() error { return server.Serve(monitorContext, listener) })
 	group.Go(func() error {
 		defer stopMonitor()

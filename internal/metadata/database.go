@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/base/gomaxprocs"
 	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
 	"github.com/zalvora/zalstore/internal/metadata/pebbleguard"
 	"github.com/zalvora/zalstore/internal/metadata/state"
@@ -81,7 +81,7 @@ func newPebbleOptions(options *Options, failure *pebbleguard.FailureLatch) *pebb
 		L0StopWritesThreshold:       1000,
 		L0CompactionThreshold:       4,
 		LBaseMaxBytes:               256 << 20,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, computeMaxCompactionCount(runtime.GOMAXPROCS(0)) },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, computeMaxCompactionCount(gomaxprocs.GetMaximum()) },
 		MaxOpenFiles:                16 << 10,
 		EventListener:               &pebble.EventListener{},
 	}
@@ -95,6 +95,8 @@ func newPebbleOptions(options *Options, failure *pebbleguard.FailureLatch) *pebb
 }
 
 func openPebble(directory string, options *pebble.Options, failure *pebbleguard.FailureLatch) (*pebble.DB, error) {
+	release := gomaxprocs.HoldMaximum() // Pebble shards its caches by GOMAXPROCS.
+	defer release()
 	db, err := pebble.Open(directory, options)
 	if err == nil && failure.Get() != nil {
 		err = errors.Join(failure.Get(), db.Close())
@@ -188,7 +190,7 @@ func (d *database) startWorkers(loader *tableindex.Loader) {
 			_ = d.failure.Set(classifyDamage(err))
 		}
 	})
-	for range computePrefetcherCount(runtime.GOMAXPROCS(0)) {
+	for range computePrefetcherCount(gomaxprocs.GetMaximum()) {
 		d.users.Go(func() { d.runPrefetches(ctx) })
 	}
 }

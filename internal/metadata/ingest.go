@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -15,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zalvora/zalstore/internal/base/gomaxprocs"
 	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -35,7 +35,7 @@ func (s *Store) IngestObjects(bucketName string, runs []ObjectRun) error {
 	d := s.current.Load()
 	paths, replicaCounts := make([]string, len(runs)), make([][]uint64, len(runs))
 	var writers errgroup.Group
-	writers.SetLimit(runtime.GOMAXPROCS(0))
+	writers.SetLimit(gomaxprocs.GetMaximum())
 	for index, run := range runs {
 		paths[index] = s.options.FS.PathJoin(s.options.Directory, fmt.Sprintf("ingest-%d.sst", index))
 		replicaCounts[index] = make([]uint64, len(s.ListVolumes()))

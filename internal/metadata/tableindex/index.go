@@ -9,11 +9,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/zalvora/zalstore/internal/base/gomaxprocs"
 )
 
 // Loader creates the snapshots of one database. It is not safe for concurrent use.
@@ -104,7 +105,7 @@ func (l *Loader) loadLevels(ctx context.Context, levels [][]pebble.SSTableInfo) 
 func (l *Loader) loadLevel(ctx context.Context, infos []pebble.SSTableInfo, reserve func(int64) bool) ([]table, error) {
 	tables := make([]table, len(infos))
 	var loaders errgroup.Group
-	loaders.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
+	loaders.SetLimit(max(gomaxprocs.GetMaximum()/2, 1))
 	for index := range infos {
 		info, t, reserveTable := &infos[index], &tables[index], reserve
 		*t = table{firstKey: info.Smallest.UserKey, lastKey: info.Largest.UserKey}
