@@ -191,6 +191,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Tags, and versions that never repeat](tags-and-versions.md)
 - [Undelete, and who may remove a version](undelete.md)
 - [Lifecycle expiry](lifecycle.md)
+- [Object Lock, and the results of ceph/s3-tests](object-lock.md)
 - [Temporary credentials](temporary-credentials.md)
 - [Bucket notifications](notifications.md)
 - [The change feed](change-feed.md)

@@ -229,3 +229,18 @@ func TestOnlyALostVersionIsDiscarded(t *testing.T) {
 		require.Empty(t, f.listLocks())
 	})
 }
+
+func TestConversionAndTagsKeepTheLock(t *testing.T) {
+	runWithVolumes(t, 1, 8, func(t *testing.T, f *fixture) {
+		ctx, lock := t.Context(), client.ObjectLock{Retention: newCompliance(time.Hour)}
+		f.enableLock(client.DefaultRetention{})
+		version := f.putLocked("photo", strings.Repeat("content", 100_000), lock)
+		require.NoError(t, f.cluster.Cells[0].SetTransitionRule(ctx, bucket))
+		f.waitUntilStriped(0, version.Key)
+		require.NoError(t, f.store.SetTags(ctx, bucket, version.Key, map[string]string{"a": "b"}))
+		page, err := f.store.List(ctx, bucket, nil)
+		require.NoError(t, err)
+		require.Equal(t, lock, page.Objects[0].Lock)
+		require.ErrorIs(t, f.deleteWithBypass(version), client.ErrLocked)
+	})
+}
