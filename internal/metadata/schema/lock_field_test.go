@@ -22,6 +22,5 @@ func TestLockFieldExtendsOnlyALockedRow(t *testing.T) {
 		require.NoError(t, decoded.Decode(encoded))
 		require.Equal(t, lock, decoded.Lock)
 	}
-	unknownMode := append(unlocked, tagLock, 2, 3<<1, 1)
-	require.ErrorIs(t, new(ObjectRow).Decode(unknownMode), ErrUnknownFormat)
+	require.ErrorIs(t, new(ObjectRow).Decode(append(unlocked, tagLock, 2, 3<<1, 1)), ErrUnknownFormat, "unknown mode")
 }
