@@ -2,17 +2,23 @@ package benchmarks_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/admin/bench"
 	"github.com/zalvora/zalstore/internal/admin/cell"
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/slot"
 	"github.com/zalvora/zalstore/test/testcluster"
@@ -60,6 +66,7 @@ func measureMove(b *testing.B, objectCount, objectBytes int) {
 // runMove returns the time until cell 1 owns slots. The latencies cover the whole command, which ends with the drop.
 func (s *scenario) runMove(phase string, slots slot.Set, backupDirectory string) (duration time.Duration) {
 	destination, load, startTime := s.NewCellOperator(1), s.warmUpLoad(), time.Now()
+	termSum, stopProbe := s.sumCellTerms(), s.startSyncProbe()
 	var poller sync.WaitGroup
 	poller.Go(func() {
 		for ; duration == 0 && s.b.Context().Err() == nil; time.Sleep(pollInterval) {
@@ -73,7 +80,38 @@ func (s *scenario) runMove(phase string, slots slot.Set, backupDirectory string)
 	s.reportMillis(time.Since(startTime), phase+"-with-drop")
 	poller.Wait()
 	report := load.stop()
+	s.reportMillis(stopProbe(), phase+"-disk-sync-max")
+	s.b.ReportMetric(float64(s.sumCellTerms()-termSum), phase+"-terms")
 	s.reportP99Latencies(phase, report)
 	s.b.ReportMetric(report.Total[bench.OperationPut].MaxMillis, phase+"-put-max-ms")
 	return duration
+}
+
+// sumCellTerms returns a number that rises with each election in either cell.
+func (s *scenario) sumCellTerms() (sum uint64) {
+	for number := range 2 {
+		state, err := cell.GetMoveState(s.b.Context(), s.NewCellOperator(number))
+		require.NoError(s.b, err)
+		sum += state.Term
+	}
+	return sum
+}
+
+// startSyncProbe syncs a small file on the nodes' disk, so that a stall of that disk can be told from one of the
+// cluster. stop returns the longest sync.
+func (s *scenario) startSyncProbe() (stop func() time.Duration) {
+	file, err := os.Create(filepath.Join(s.b.TempDir(), "probe"))
+	require.NoError(s.b, err)
+	var maxDuration time.Duration
+	stopProbe := async.StartPeriodic(s.b.Context(), 20*time.Millisecond, func(context.Context) {
+		startTime := time.Now()
+		_, err := file.WriteAt(make([]byte, 4096), 0)
+		assert.NoError(s.b, errors.Join(err, file.Sync()))
+		maxDuration = max(maxDuration, time.Since(startTime))
+	})
+	return func() time.Duration {
+		stopProbe()
+		require.NoError(s.b, file.Close())
+		return maxDuration
+	}
 }
