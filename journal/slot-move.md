@@ -58,7 +58,8 @@ wait too. The window now starts at 2 MiB, and grows only while reads and stage c
 The table precedes that change, and the concurrent staging of versions. With both, dd8305e0 moved 3,000 photos at 276, 378 and 389 MB/s in three runs on an idle
 machine. The put p99 was **967**, 37 and 39 ms, and the first run's stall is unexplained.
 
-A first move of one slot took 1.0 to 3.2 s. Its election held the destination's puts for 0.51 to 0.59 s in 11 runs, and for 1.02 s in one.
+A first move of one slot took 1.0 to 3.2 s. Its election held the destination's puts for 0.51 to 0.59 s in 11 runs, and for 1.02 s in one. The leader had stepped down and waited for
+an election timeout like a follower. It now campaigns at once, as after a transfer of leadership.
 
 ## Limits
 

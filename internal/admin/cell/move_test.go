@@ -367,3 +367,18 @@ func TestLargeWritesAcrossTheHandOverCanBeRepeated(t *testing.T) {
 		require.True(t, bytes.Equal(content, f.readContent("multipart", "")))
 	})
 }
+
+func TestRaiseOfTheTermDelaysNoPutByAnElectionTimeout(t *testing.T) {
+	runWithCells(t, func(t *testing.T, f *fixture) {
+		for range 3 {
+			f.putContent("before", 10)
+			term, startTime := f.getState(f.source).Term+16, time.Now()
+			_, err := routing.CallLeader(t.Context(), f.source.Router, protocol.MethodRaiseTerm,
+				&protocol.RaiseTermRequest{Term: term})
+			require.NoError(t, err)
+			f.putContent("after", 10)
+			require.Less(t, time.Since(startTime), protocol.ElectionTimeout/2)
+			require.Greater(t, f.getState(f.source).Term, term)
+		}
+	})
+}

@@ -85,6 +85,7 @@ func (m *Manager) dropItems(ctx context.Context, items []*protocol.MoveItem) err
 	// An upload can be removed only after the version that refers to it, which may be in this batch.
 	firstUploadIndex := slices.IndexFunc(items, func(item *protocol.MoveItem) bool { return item.UploadId != 0 })
 	var removals errgroup.Group
+	removals.SetLimit(dropBatchSize)
 	startTime, rowCount := time.Now(), 0
 	for index, rows := range allRows {
 		if index == firstUploadIndex {
@@ -93,17 +94,27 @@ func (m *Manager) dropItems(ctx context.Context, items []*protocol.MoveItem) err
 			}
 		}
 		rowCount += computeRemovalCost(rows)
-		removals.Go(func() error {
-			for _, removal := range rows.ListRemovals(0, items[index]) {
-				if _, err := m.config.Proposer.Apply(ctx, wrapImport(removal)); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+		// Versions can be removed in any order, but the rows of an upload cannot.
+		commands := rows.ListRemovals(0, items[index])
+		sequenceLength := 1
+		if rows.Upload != nil {
+			sequenceLength = len(commands)
+		}
+		for sequence := range slices.Chunk(commands, sequenceLength) {
+			removals.Go(func() error { return m.applyRemovals(ctx, sequence) })
+		}
 	}
 	err = removals.Wait()
 	pause := m.config.Store.GetPacer().ScalePause(time.Duration(rowCount) * time.Second / maxDroppedRowsPerSecond)
 	async.Sleep(ctx, pause-time.Since(startTime))
 	return err
+}
+
+func (m *Manager) applyRemovals(ctx context.Context, removals []*protocol.ImportCommand) error {
+	for _, removal := range removals {
+		if _, err := m.config.Proposer.Apply(ctx, wrapImport(removal)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -75,5 +75,5 @@ func (m *Manager) RaiseTerm(ctx context.Context, request *protocol.RaiseTermRequ
 	if limit := min(m.config.Proposer.GetTerm()+protocol.MaxTermDistance, protocol.MaxTerm/2); request.Term > limit {
 		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "term is %d, expected at most %d", request.Term, limit)
 	}
-	return &protocol.Empty{}, m.config.Node.RaiseTerm(ctx, request.Term)
+	return &protocol.Empty{}, m.config.Node.CampaignAbove(ctx, request.Term)
 }
