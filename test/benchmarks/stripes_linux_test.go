@@ -1,6 +1,7 @@
 package benchmarks_test
 
 import (
+	"context"
 	"flag"
 	"slices"
 	"testing"
@@ -15,20 +16,22 @@ import (
 )
 
 const (
-	stripedPhotoBytes    = 400_000
-	stripedPhaseDuration = 3 * time.Second
+	stripedPhotoBytes       = 400_000
+	conversionPutsPerSecond = 100
+	stripedPhaseDuration    = 3 * time.Second
 	// stableAllocationDuration exceeds the 10 s between two of a volume's passes that punch holes.
 	stableAllocationDuration = 13 * time.Second
 )
 
 var (
-	stripedPhotoCount = flag.Int("striped-photos", 2000, "number of 400 KB objects that BenchmarkStripes converts")
-	stripeDomainCount = flag.Int("stripe-domains", 12, "failure domains of the 12 volumes of BenchmarkStripes")
-	stripeRepairRate  = flag.String("stripe-repair-rate", "32MiB/s", "repair-rate of BenchmarkStripes")
+	stripedPhotoCount   = flag.Int("striped-photos", 2000, "number of 400 KB objects that BenchmarkStripes converts")
+	stripeDomainCount   = flag.Int("stripe-domains", 12, "failure domains of the 12 volumes of BenchmarkStripes")
+	endsAfterConversion = flag.Bool("conversion-only", false, "end BenchmarkStripes after the conversion")
+	stripeRepairRate    = flag.String("stripe-repair-rate", "32MiB/s", "repair-rate of BenchmarkStripes")
 )
 
 // BenchmarkStripes reads the same photos as replicas, as stripes on 12 volumes, and with 3 of those killed. It also
-// times the conversion beside those gets, and the repair of a replaced disk.
+// times the conversion beside those gets and some puts, and the repair of a replaced disk.
 func BenchmarkStripes(b *testing.B) {
 	s := startScenario(b, scenarioOptions{
 		volumeCount: 12, failureDomainCount: *stripeDomainCount, disablesCache: true, meanBytes: stripedPhotoBytes,
@@ -41,18 +44,11 @@ func BenchmarkStripes(b *testing.B) {
 	s.measureGets("replicas")
 	b.ReportMetric(s.sumAllocatedBytes()/logicalBytes, "replicas-allocated-factor")
 
-	s.MustRun("repair-rate", *stripeRepairRate)
-	load := s.warmUpLoad()
-	rules := []client.LifecycleRule{{ID: "cold", Transition: &client.Transition{}}}
-	require.NoError(b, s.NewClient().SetLifecycle(b.Context(), bucket, rules...))
-	s.waitForReport("a chunk is converted", func(r *health.Report) bool { return r.Stripes.ChunkCount > 0 })
+	s.measureConversion()
+	if *endsAfterConversion {
+		return
+	}
 	startTime := time.Now()
-	s.waitForReport("all chunks are converted", func(r *health.Report) bool {
-		return r.Stripes.ChunkCount == uint64(*stripedPhotoCount)
-	})
-	b.ReportMetric(float64(*stripedPhotoCount)/time.Since(startTime).Seconds(), "conversions/s")
-	s.reportP99Latencies("conversion", load.stop())
-	startTime = time.Now()
 	s.waitForReport("no former replica is left", func(r *health.Report) bool { return r.Stripes.FormerReplicaBytes == 0 })
 	allocatedBytes, shrinkTime := s.waitForStableAllocation()
 	b.ReportMetric(allocatedBytes/logicalBytes, "stripes-allocated-factor")
@@ -71,6 +67,35 @@ func BenchmarkStripes(b *testing.B) {
 	testcluster.KillNodes(s.Volumes[9:]...)
 	s.measureGets("degraded")
 	s.verifyKeys()
+}
+
+// measureConversion converts all photos beside the gets, and beside puts that are just too small for the rule.
+func (s *scenario) measureConversion() {
+	s.MustRun("repair-rate", *stripeRepairRate)
+	writer := s.preloadKeys(bench.Workload{MeanBytes: stripedPhotoBytes - 1000, PutPercent: 100, KeyCount: 1})
+	ctx, stopPuts := context.WithCancel(s.b.Context())
+	defer stopPuts()
+	putReports := make(chan *bench.Report, 1)
+	go func() {
+		report, _ := writer.Measure(ctx, bench.Load{ // The only error is that of ctx.
+			Rate: conversionPutsPerSecond, Concurrency: *connectionCount, Warmup: warmupDuration, Duration: time.Hour,
+		})
+		putReports <- report
+	}()
+	load := s.warmUpLoad()
+	rule := client.LifecycleRule{ID: "cold", MinSize: stripedPhotoBytes - 1, Transition: &client.Transition{}}
+	require.NoError(s.b, s.NewClient().SetLifecycle(s.b.Context(), bucket, rule))
+	first := s.waitForReport("a chunk is converted", func(r *health.Report) bool { return r.Stripes.ChunkCount > 0 })
+	startTime := time.Now()
+	s.waitForReport("all chunks are converted", func(r *health.Report) bool {
+		return r.Stripes.ChunkCount == uint64(*stripedPhotoCount)
+	})
+	timedCount := *stripedPhotoCount - int(first.Stripes.ChunkCount)
+	s.b.ReportMetric(float64(timedCount)/time.Since(startTime).Seconds(), "conversions/s")
+	stopPuts()
+	s.reportP99Latencies("conversion", load.stop())
+	s.reportP99Latencies("conversion", <-putReports)
+	require.NoError(s.b, writer.DeleteKeys(s.b.Context()))
 }
 
 // measureGets reports the latency of the open loop, and the CPU time of all running nodes for each get.
