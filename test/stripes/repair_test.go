@@ -177,11 +177,16 @@ func TestRepairServesTheLowestMarginFirst(t *testing.T) {
 	runWithVolumes(t, 14, 14, func(t *testing.T, f *fixture) {
 		f.putPhotos(8)
 		f.convert(8)
-		harness.KillNodes(f.listFragmentNodes("photo-0")[:3])
+		// The leader's restart gives the volumes the same downtime. Otherwise the repair of the first that is declared lost
+		// can end before the fragments of the others are due. A restart needs the witnesses.
+		isWitness := func(node *clustertest.Node) bool { return f.GetVolumeReport(node).IsWitness }
+		nodes := slices.DeleteFunc(f.listFragmentNodes("photo-0"), isWitness)[:3]
+		f.Cluster.Coordinators[0].Kill()
+		harness.KillNodes(nodes)
+		f.Cluster.Coordinators[0].Start()
 		f.waitForRepair()
 		var reasons []string
 		for len(handler.reasons) > 0 {
-			// The volumes are declared lost one by one, and each can repeat a pass.
 			if reason := <-handler.reasons; !slices.Contains(reasons, reason) {
 				reasons = append(reasons, reason)
 			}
