@@ -105,7 +105,11 @@ def run_scenario(cluster: Cluster, options: argparse.Namespace) -> None:
     destination_process, destination = start_mirrors(cluster, mirrored_buckets)
     try:
         time.sleep(options.seconds / 60)
-        upgrade_cluster(cluster, options.binary, options.seed, destination_process)
+        upgrade_cluster(cluster, options.binary, options.seed)
+        # The destination keeps its cluster version. No mirror can start until it has written its manifest again.
+        destination_process.binary = options.binary
+        destination_process.restart_process()
+        wait_until(DESTINATION_MANIFEST.exists, "the destination cluster is ready")
         conversions.add_workload_rules(cluster, prefixes)
         conversions.put_s3_rules(source, restore.BUCKETS)
         for _ in CELL_SIZES[1:]:

@@ -11,12 +11,12 @@ from .periods import FaultPeriod
 RESTART_INTERVAL_SECONDS = 2
 
 
-def upgrade_cluster(cluster: Cluster, binary: Path, seed: int, destination: Process) -> None:
-    """Restart all processes with binary, and raise the version. The mirrors' destination keeps its cluster version."""
+def upgrade_cluster(cluster: Cluster, binary: Path, seed: int) -> None:
+    """Restart the nodes and the mirrors with binary, and raise the cluster version."""
     cluster.run_command("backup", "data/before-upgrade.zbak")
     cluster.binary = binary
     period = FaultPeriod(cluster, seed, -1, has_disk_faults=False)
-    remaining = [*cluster.list_nodes(), destination, *cluster.mirrors]
+    remaining = [*cluster.list_nodes(), *cluster.mirrors]
     next_time = time.monotonic()
 
     def restart_process(process: Process) -> Stages:
