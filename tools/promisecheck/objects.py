@@ -40,22 +40,30 @@ class Content(NamedTuple):
     etag: str
     sha256: str
     tag_count: int = 0
+    # The values of the headers of Object Lock.
+    lock: tuple[str, ...] = ()
 
 
 # A delete marker has the value None.
 Snapshot = dict[Version, Content | None]
 
 
-@functools.cache
-def get_client(endpoint: Endpoint) -> Any:
+def create_client(endpoint: Endpoint, attempt_count: int, timeout_seconds: float) -> Any:
+    retries = {"mode": "standard", "total_max_attempts": attempt_count}
+    timeouts = {"connect_timeout": timeout_seconds, "read_timeout": timeout_seconds}
     return boto3.client(
         "s3",
         endpoint_url=endpoint.url,
         region_name=REGION,
         aws_access_key_id=endpoint.access_key_id,
         aws_secret_access_key=endpoint.secret_access_key,
-        config=Config(s3={"addressing_style": "path"}, retries={"mode": "standard"}, proxies={}),
+        config=Config(s3={"addressing_style": "path"}, retries=retries, proxies={}, **timeouts),
     )
+
+
+@functools.cache
+def get_client(endpoint: Endpoint) -> Any:
+    return create_client(endpoint, 3, READ_TIMEOUT_SECONDS)
 
 
 def read_content(endpoint: Endpoint, connection: HTTPConnection, version: Version) -> Content:
@@ -69,7 +77,8 @@ def read_content(endpoint: Endpoint, connection: HTTPConnection, version: Versio
     if response.status != HTTPStatus.OK:
         raise RuntimeError(f"get of {version} from {endpoint.url} returned {response.status}: {body!r}")
     tag_count = int(response.headers.get("x-amz-tagging-count", 0))
-    return Content(response.headers["ETag"].strip('"'), hashlib.sha256(body).hexdigest(), tag_count)
+    lock = sorted(value for name, value in response.headers.items() if name.lower().startswith("x-amz-object-lock-"))
+    return Content(response.headers["ETag"].strip('"'), hashlib.sha256(body).hexdigest(), tag_count, tuple(lock))
 
 
 def read_contents(endpoint: Endpoint, versions: list[Version]) -> dict[Version, Content]:

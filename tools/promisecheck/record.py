@@ -3,6 +3,7 @@
 import os
 import subprocess
 import time
+from collections import Counter
 from pathlib import Path
 
 from machines.nodes import wait_until
@@ -27,6 +28,11 @@ class Record:
         self.record_event(message)
         if not has_passed:
             self.failures.append(description)
+
+    def record_counts(self, description: str, counts: Counter[str], names: list[str]) -> None:
+        """Record a check that passes if counts is positive for all of names."""
+        details = ", ".join(f"{name}: {counts[name]}" for name in names)
+        self.record_check(all(counts[name] for name in names), f"{description} ({details})")
 
     def try_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         command = [str(self.binary), *arguments]

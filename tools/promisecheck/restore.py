@@ -10,10 +10,11 @@ from pathlib import Path
 
 from machines.disk_faults import delete_directory
 
-from . import conversions
+from . import conversions, locks
 from .cell import Cell
 from .cluster import BACKUP_DIRECTORY, Cluster
 from .moves import BACKUP_FLAG, SlotMover
+from .notifications import Webhook
 from .objects import Content, Endpoint, Snapshot, check_equality, get_client, read_snapshot, select_current_objects
 
 BUCKETS = ["restore-plain", "restore-versioned"]
@@ -96,9 +97,9 @@ def recover_writes(cluster: Cluster, cell: Cell, acknowledged: dict[tuple[str, s
     reinstate_writes(cluster, cell, confirmed_lines)
 
 
-def check_restore(mover: SlotMover, cell: Cell, endpoint: Endpoint, buckets: list[str], before: Snapshot) -> None:
-    """Check that a restore of cell loses no acknowledged object. before is the present state of buckets."""
-    cluster = mover.cluster
+def check_restore(mover: SlotMover, webhook: Webhook, cell: Cell, endpoint: Endpoint, before: Snapshot) -> None:
+    """Check that a restore of cell loses no acknowledged object or lock. before is the present state of all buckets."""
+    cluster, buckets = mover.cluster, sorted({version.bucket for version in before})
     # The manual says to repeat a backup that follows a volume's removal.
     cluster.repeat_command("backup", f"--dir={BACKUP_DIRECTORY}")
     later_writes = put_objects(endpoint, range(25, 100))
@@ -115,6 +116,7 @@ def check_restore(mover: SlotMover, cell: Cell, endpoint: Endpoint, buckets: lis
     mover.move_slots((cell.number + 1) % len(cluster.cells), range(first_slot, end_slot))
     time.sleep(RECLAMATION_SECONDS)
 
+    earlier_event_count = len(webhook.events)
     cluster_id = restore_cell(cluster, cell)
     for bucket, key in deleted_names:
         get_client(endpoint).delete_object(Bucket=bucket, Key=key)
@@ -124,6 +126,7 @@ def check_restore(mover: SlotMover, cell: Cell, endpoint: Endpoint, buckets: lis
     cell.run_command("retained", "release", "--yes")
     for bucket in buckets:
         cluster.run_command("bucket", "lifecycle", "resume", bucket, "--yes")
+    cluster.run_command("bucket", "lock", "resume", locks.BUCKET, "--yes")
     cluster.run_command("rm", "--recursive", "--yes", f"recovered-{cluster_id}")
     cluster.run_command("bucket", "remove", f"recovered-{cluster_id}")
 
@@ -134,3 +137,4 @@ def check_restore(mover: SlotMover, cell: Cell, endpoint: Endpoint, buckets: lis
     check_equality(cluster, "versions and delete markers of the backup", old_versions, kept_versions)
     cluster.wait_until_healthy()
     cluster.record_check(cluster.try_command("fsck", "--deep").returncode == 0, "deep fsck after the restore")
+    webhook.check_restore_events(earlier_event_count)

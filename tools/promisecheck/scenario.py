@@ -11,12 +11,13 @@ from pathlib import Path
 
 from machines.nodes import wait_until
 
-from . import conversions, restore
+from . import conversions, locks, restore
 from .background import BackgroundTask
 from .cell import CELL_SIZES
 from .cluster import Cluster
 from .moves import SlotMover
 from .nodes import Process
+from .notifications import Webhook
 from .objects import Endpoint, Snapshot, check_equality, get_client, list_dates, read_snapshot, select_current_objects
 from .periods import FaultPeriod
 from .record import RECOVERY_TIMEOUT_SECONDS
@@ -112,6 +113,9 @@ def run_scenario(cluster: Cluster, options: argparse.Namespace) -> None:
         wait_until(DESTINATION_MANIFEST.exists, "the destination cluster is ready")
         conversions.add_workload_rules(cluster, prefixes)
         conversions.put_s3_rules(source, restore.BUCKETS)
+        webhook = Webhook(cluster, source, mirrored_buckets + restore.BUCKETS)
+        lock_workload = locks.LockWorkload(cluster, source, options.seed)
+        lock_requests = BackgroundTask(cluster, lock_workload.send_request, locks.REQUEST_INTERVAL_SECONDS)
         for _ in CELL_SIZES[1:]:
             cluster.start_cell()
         mover, watcher = SlotMover(cluster, options.seed), StepWatcher(cluster)
@@ -119,23 +123,26 @@ def run_scenario(cluster: Cluster, options: argparse.Namespace) -> None:
         # The backups outlast the workload, whose end state has no former replicas.
         backups = BackgroundTask(cluster, back_up_next_cell, conversions.BACKUP_INTERVAL_SECONDS)
         run_periods(mover, watcher, options, deadline)
+        lock_requests.stop_task()
     finally:
         workload.send_signal(signal.SIGINT)
         cluster.record_check(workload.wait(4 * RECOVERY_TIMEOUT_SECONDS) == 0, "historycheck; see historycheck.log")
     backups.stop_task()
     watcher.stop_tasks()
     watcher.check_races()
+    lock_workload.check_races()
     mover.check_moves()
+    webhook.check_workload_events({bucket: prefixes[bucket] for bucket in mirrored_buckets})
     cluster.record_check(cluster.try_command("fsck", "--deep").returncode == 0, "deep fsck of all cells")
 
-    buckets = [*prefixes, *restore.BUCKETS]
     conversions.wait_until_converted(source, restore.BUCKETS)
-    snapshot = read_snapshot(source, buckets)
+    snapshot = read_snapshot(source, [*prefixes, *restore.BUCKETS, locks.BUCKET])
+    lock_workload.check_versions(snapshot)
     check_mirrors(cluster, destination, mirrored_buckets, snapshot)
     kept_objects = select_current_objects(snapshot, restore.BUCKETS)
     check_equality(cluster, "objects from before the upgrade", first_objects, kept_objects)
     check_equality(cluster, "their version IDs and dates", first_dates, list_dates(source, restore.BUCKETS))
-    restore.check_restore(mover, cluster.cells[options.seed % len(cluster.cells)], source, buckets, snapshot)
+    restore.check_restore(mover, webhook, cluster.cells[options.seed % len(cluster.cells)], source, snapshot)
 
 
 def check_logs(cluster: Cluster) -> None:

@@ -118,9 +118,5 @@ class StepWatcher:
 
     def check_races(self) -> None:
         """Fail the run unless each mechanism has finished its work, and each of its steps has met a fault."""
-        for description, counts, names in [
-            ("finished work", self.totals, TOTAL_NAMES),
-            ("faults during steps", self.fault_counts, STEP_NAMES),
-        ]:
-            details = ", ".join(f"{name}: {counts[name]}" for name in names)
-            self.cluster.record_check(all(counts[name] for name in names), f"{description} ({details})")
+        self.cluster.record_counts("finished work", self.totals, TOTAL_NAMES)
+        self.cluster.record_counts("faults during steps", self.fault_counts, STEP_NAMES)
