@@ -60,6 +60,7 @@ type Workload struct {
 
 	workerCount, hotKeyUseCount, coldKeyCount, expiringKeyCount atomic.Uint64
 	largeWriteCount, abortRaceCount, statusChangeCount          atomic.Uint64
+	convertibleKeyUseCount                                      atomic.Uint64
 	lastLargeWriteTime, lastStatusChangeTime                    atomic.Int64
 }
 
@@ -71,10 +72,14 @@ type worker struct {
 
 // RunWorker sends one request at a time through store until ctx ends. It lets the last request finish.
 func (w *Workload) RunWorker(ctx context.Context, store Store) {
+	w.repeatRequests(ctx, store, worker.sendRequest)
+}
+
+func (w *Workload) repeatRequests(ctx context.Context, store Store, send func(worker, context.Context) Operation) {
 	worker := worker{Workload: w, store: store, random: rand.New(rand.NewPCG(w.Seed, w.workerCount.Add(1)))}
 	for ctx.Err() == nil {
 		requestContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
-		outcome := worker.sendRequest(requestContext).Outcome
+		outcome := send(worker, requestContext).Outcome
 		cancel()
 		if outcome == OutcomeUnknown {
 			w.hotKeyUseCount.Add(unknownOutcomeUses)

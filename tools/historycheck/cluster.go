@@ -69,6 +69,10 @@ func (c *cluster) runWorkload(ctx context.Context) error {
 	defer cancel()
 	var workers sync.WaitGroup
 	c.buckets[0].startWorkers(ctx, &workers, *workerCount)
+	for index := range *conversionWorkerCount {
+		plain := c.buckets[0]
+		workers.Go(func() { plain.workload.RunConversionWorker(ctx, plain.stores[index%len(plain.stores)]) })
+	}
 	err := c.startExpiringBuckets(ctx, &workers)
 	workers.Wait()
 	log.Print("workload ended")

@@ -24,6 +24,8 @@ var (
 	workerCount          = flag.Int("workers", 24, "number of concurrent requests to a plain bucket")
 	featureWorkerCount   = flag.Int("feature-workers", 12,
 		"number of concurrent requests to each of two buckets with expiry and a feed, of which one has versions")
+	conversionWorkerCount = flag.Int("conversion-workers", 0,
+		"number of further requests to the plain bucket, which race a transition rule of 1 s for plain/convertible/")
 	thinkTime          = flag.Duration("think-time", 5*time.Millisecond, "mean delay between a worker's requests")
 	largeWriteInterval = flag.Duration("large-write-interval", time.Second,
 		"time between multi-chunk or multipart writes; 0 disables them")

@@ -13,12 +13,14 @@ from .steps import StepWatcher
 
 BACKUP_INTERVAL_SECONDS = 8
 MIN_CONVERTED_BYTES = 128 << 10
+# By directory of the workload. The short ages race overwrites, deletes and expiry.
+TRANSITION_AGES = {"convertible": "1s", "expiring": "1s", "hot": "1s", "cold": "10s"}
 
 
 def add_workload_rules(cluster: Cluster, prefixes: dict[str, str]) -> None:
-    """Convert the objects of each bucket in prefixes. Hot and expiring keys are due first, to race their removal."""
+    """Convert the objects of each bucket in prefixes."""
     for bucket, prefix in prefixes.items():
-        for name, age in [("hot", "1s"), ("expiring", "1s"), ("cold", "10s")]:
+        for name, age in TRANSITION_AGES.items():
             flags = [f"--prefix={prefix}{name}/", "--min-size=64KiB", "--yes"]
             flags += [f"--transition-after={age}", f"--transition-noncurrent-after={age}"]
             cluster.run_command("bucket", "lifecycle", "add", bucket, f"convert-{name}", *flags)

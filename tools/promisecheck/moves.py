@@ -62,12 +62,14 @@ class SlotMover:
             cluster.record_event(description)
             command.start_process()
             assert command.launcher
-            exit_code = command.launcher.wait(deadline - time.monotonic())
+            exit_code = command.launcher.wait(MOVE_TIMEOUT_SECONDS)
             cluster.record_event(f"move-end exit={exit_code}")
             if exit_code == 0:
                 break
             if exit_code == 128 + signal.SIGKILL and self.generator.random() < 0.5:
                 self.cancellation_count += cluster.try_command("cell", "cancel").returncode == 0
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"'{description}' has not succeeded within {MOVE_TIMEOUT_SECONDS} s; see move.log")
             time.sleep(1)
         self.owners[slots.start : slots.stop] = [destination] * len(slots)
         self.move_count += 1
