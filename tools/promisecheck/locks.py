@@ -56,8 +56,8 @@ class LockWorkload:
         rule = {"DefaultRetention": {"Mode": "COMPLIANCE", "Days": 1}}
         configuration = {"ObjectLockEnabled": "Enabled", "Rule": rule}
         self.clients[0].put_object_lock_configuration(Bucket=BUCKET, ObjectLockConfiguration=configuration)
-        add_rule = ["bucket", "lifecycle", "add", BUCKET, "--yes"]
-        cluster.run_command(*add_rule, "expire", "--all-keys", "--expire-noncurrent-after=1s")
+        add_rule = ["bucket", "lifecycle", "add", BUCKET, "--all-keys", "--yes"]
+        cluster.run_command(*add_rule, "expire", "--expire-noncurrent-after=1s")
         cluster.run_command(*add_rule, "convert", "--min-size=64KiB", "--transition-noncurrent-after=2s")
 
     def send_request(self) -> None:
