@@ -1,5 +1,6 @@
 """The cluster under test: its cells, gateways and mirrors."""
 
+import json
 import os
 from pathlib import Path
 
@@ -43,6 +44,11 @@ class Cluster(Record):
         for node in self.gateways:
             node.start_process()
             wait_until(node.is_ready, f"{node.name} is ready")
+
+    def create_access_key(self, name: str) -> tuple[str, str]:
+        """Return the ID and the secret of a new key with all actions of the present cluster version."""
+        key = json.loads(self.run_command("key", "create", name, "--allow=*=all", "--json"))
+        return key["access_key_id"], key["secret_access_key"]
 
     def wait_until_healthy(self) -> None:
         self.run_command("status", f"--wait={RECOVERY_TIMEOUT_SECONDS}s")

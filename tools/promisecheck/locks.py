@@ -42,10 +42,11 @@ def create_retention(mode: str, duration: timedelta) -> dict[str, Any]:
 class LockWorkload:
     """Creates BUCKET. Each call of send_request uses the other gateway."""
 
-    def __init__(self, cluster: Cluster, endpoint: Endpoint, seed: int) -> None:
+    def __init__(self, cluster: Cluster, seed: int) -> None:
         self.cluster, self.generator = cluster, random.Random(f"{seed} locks")
+        credentials = cluster.create_access_key("locks")
         self.clients = [
-            create_client(endpoint._replace(url=f"http://{node.address}"), 1, REQUEST_TIMEOUT_SECONDS)
+            create_client(Endpoint(f"http://{node.address}", *credentials), 1, REQUEST_TIMEOUT_SECONDS)
             for node in cluster.gateways
         ]
         # The acknowledged protection of each version, as one of PROTECTIONS.

@@ -33,9 +33,8 @@ MOVE_INTERVAL_SECONDS = 1
 
 def start_cluster(cluster: Cluster) -> Endpoint:
     cluster.cells[0].start_nodes()
-    key = json.loads(cluster.run_command("key", "create", "checker", "--allow=*=all", "--json"))
     cluster.start_gateways()
-    return Endpoint(f"http://{cluster.gateways[0].address}", key["access_key_id"], key["secret_access_key"])
+    return Endpoint(f"http://{cluster.gateways[0].address}", *cluster.create_access_key("checker"))
 
 
 def start_workload(cluster: Cluster, options: argparse.Namespace) -> tuple[subprocess.Popen[bytes], dict[str, str]]:
@@ -115,7 +114,7 @@ def run_scenario(cluster: Cluster, options: argparse.Namespace) -> None:
         conversions.add_workload_rules(cluster, prefixes)
         conversions.put_s3_rules(source, restore.BUCKETS)
         webhook = Webhook(cluster, source, mirrored_buckets + restore.BUCKETS)
-        lock_workload = locks.LockWorkload(cluster, source, options.seed)
+        lock_workload = locks.LockWorkload(cluster, options.seed)
         lock_requests = BackgroundTask(cluster, lock_workload.send_request, locks.REQUEST_INTERVAL_SECONDS)
         for _ in CELL_SIZES[1:]:
             cluster.start_cell()
@@ -147,6 +146,6 @@ def run_scenario(cluster: Cluster, options: argparse.Namespace) -> None:
 
 
 def check_logs(cluster: Cluster) -> None:
-    pattern = re.compile(rb"^(panic|fatal error): |panic serving", re.MULTILINE)
+    pattern = re.compile(rb"^(panic|fatal error): |panic serving|stripe is inconsistent", re.MULTILINE)
     names = [path.name for path in cluster.directory.glob("*.log") if pattern.search(path.read_bytes())]
-    cluster.record_check(not names, f"logs with a panic: {names}")
+    cluster.record_check(not names, f"logs with a panic or an inconsistent stripe: {names}")
