@@ -8,28 +8,26 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// convertibleKeyInterval is the mean time between one worker's requests for a key of RunConversionWorker.
-const convertibleKeyInterval = 3 * time.Second
+// transitionAge is the age, and so the period of the scans, of the rule that RunConversionWorker races.
+const transitionAge = time.Second
 
-// RunConversionWorker is RunWorker for the keys under "convertible/", whose objects are large enough for a stripe.
-// With 4 such workers, each key is overwritten or deleted about once a second. That races a transition rule with an
-// age of 1 s, for which the hot keys change too often and the cold ones too rarely.
+// RunConversionWorker is RunWorker for the keys under "convertible/". It overwrites or deletes each of them once, at
+// about the time of its conversion by a rule with an age of 1 s. No later write hides the result of that race.
 func (w *Workload) RunConversionWorker(ctx context.Context, store Store) {
-	w.repeatRequests(ctx, store, worker.sendConversionRequest)
+	w.repeatRequests(ctx, store, worker.raceConversion)
 }
 
-func (w worker) sendConversionRequest(ctx context.Context) Operation {
-	keyCount := 1 + uint64(convertibleKeyInterval/w.ThinkTime)
-	generation := w.convertibleKeyUseCount.Add(1) / hotKeyUseLimit
-	key := fmt.Sprintf("%sconvertible/%d/%d", w.Prefix, generation, w.random.Uint64N(keyCount))
-	switch percentile := w.random.IntN(100); {
-	case percentile < 45:
+func (w worker) raceConversion(ctx context.Context) Operation {
+	key := fmt.Sprintf("%sconvertible/%d", w.Prefix, w.convertibleKeyCount.Add(1))
+	putObject := func() Operation {
 		return w.Recorder.Put(ctx, w.store, w.newWrite(key), w.drawContent(protocol.MinStripedChunkBytes))
-	case percentile < 55:
-		return w.Recorder.Delete(ctx, w.store, w.newWrite(key))
-	case percentile < 70:
-		return w.readRange(ctx, key)
-	default:
-		return w.Recorder.Get(ctx, w.store, key, Range{})
 	}
+	putObject()
+	time.Sleep(transitionAge + w.drawDuration(transitionAge))
+	if w.random.IntN(3) == 0 {
+		w.Recorder.Delete(ctx, w.store, w.newWrite(key))
+	} else {
+		putObject()
+	}
+	return w.readRange(ctx, key)
 }

@@ -60,7 +60,7 @@ type Workload struct {
 
 	workerCount, hotKeyUseCount, coldKeyCount, expiringKeyCount atomic.Uint64
 	largeWriteCount, abortRaceCount, statusChangeCount          atomic.Uint64
-	convertibleKeyUseCount                                      atomic.Uint64
+	convertibleKeyCount                                         atomic.Uint64
 	lastLargeWriteTime, lastStatusChangeTime                    atomic.Int64
 }
 

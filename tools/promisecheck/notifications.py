@@ -70,6 +70,18 @@ def read_feeds(prefixes: dict[str, str], start_time: float) -> dict[Name, list[t
     return changes
 
 
+def select_expected_changes(changes: list[tuple[Change, bool]], received: tuple[Change, ...]) -> tuple[Change, ...]:
+    """Return the required changes, and the others that have their position in received, counted from its end.
+
+    The position matters, because two cells can give equal changes of one key the same sequence number.
+    """
+    selected: list[Change] = []
+    for change, is_required in reversed(changes):
+        if is_required or len(selected) < len(received) and received[-1 - len(selected)] == change:
+            selected.append(change)
+    return tuple(reversed(selected))
+
+
 class Webhook:
     """Receives all events of buckets, and fails some deliveries."""
 
@@ -132,8 +144,7 @@ class Webhook:
                 if name[0] in prefixes:
                     actual[name] = (*actual.get(name, ()), change)
             for name, changes in feeds.items():
-                received = actual.setdefault(name, ())
-                expected[name] = tuple(change for change, is_required in changes if is_required or change in received)
+                expected[name] = select_expected_changes(changes, actual.setdefault(name, ()))
             return expected == actual
 
         with contextlib.suppress(MeasurementError):

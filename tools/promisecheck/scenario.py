@@ -26,7 +26,7 @@ from .steps import StepWatcher
 from .upgrade import upgrade_cluster
 
 DESTINATION_MANIFEST = Path("data/destination/cluster.json")
-WORKLOAD_FLAGS = "-workers=9 -feature-workers=9 -conversion-workers=4 -large-write-interval=60s".split()
+WORKLOAD_FLAGS = "-workers=9 -feature-workers=9 -conversion-workers=3 -large-write-interval=60s".split()
 WORKLOAD_FLAGS += ["-max-outage=30s", "-moves-slots"]
 MOVE_INTERVAL_SECONDS = 1
 
