@@ -2,6 +2,7 @@ package benchmarks_test
 
 import (
 	"flag"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -24,9 +25,7 @@ var notificationDuration = flag.Duration("notification-duration", 10*time.Second
 // decodes every message, and with one that answers 503 until the load has ended.
 func BenchmarkNotifications(b *testing.B) {
 	start := func(b *testing.B) *scenario {
-		return startScenario(b, scenarioOptions{adjustWorkload: func(workload *bench.Workload) {
-			workload.PutPercent, workload.KeyCount = 100, 1
-		}})
+		return startScenario(b, scenarioOptions{adjustWorkload: func(workload *bench.Workload) { workload.KeyCount = 1 }})
 	}
 	b.Run("none", func(b *testing.B) { start(b).measurePuts() })
 	b.Run("live", func(b *testing.B) {
@@ -77,17 +76,20 @@ func (s *scenario) measurePuts() {
 		}
 		return sum
 	}
-	load := s.warmUpLoad()
+	const warmup = time.Second
 	coordinatorSeconds, gatewaySeconds := sumCPUSeconds(s.Coordinators), sumCPUSeconds(s.Gateways)
-	time.Sleep(*notificationDuration)
-	report := load.stop()
-	s.requireNoErrors(report)
+	var report bench.Report
+	// In the consumer's process, the load's latencies would include the consumer's garbage collections.
+	s.RunJSON(&report, "bench", "--bucket", bucket, "--keys", "1", "--keep", "--put-percent", "100",
+		"--rate", fmt.Sprint(*loadRate), "--size", fmt.Sprint(*meanBytes), "--concurrency", fmt.Sprint(*connectionCount),
+		"--warmup", warmup.String(), "--duration", notificationDuration.String())
+	putCount := *loadRate * (warmup + *notificationDuration).Seconds()
 	puts := report.Total[bench.OperationPut]
 	s.b.ReportMetric(report.Rate, "puts/s")
 	s.b.ReportMetric(puts.P50Millis, "put-p50-ms")
 	s.b.ReportMetric(puts.P99Millis, "put-p99-ms")
-	s.b.ReportMetric((sumCPUSeconds(s.Coordinators)-coordinatorSeconds)*1e6/float64(puts.Count), "coordinators-us/put")
-	s.b.ReportMetric((sumCPUSeconds(s.Gateways)-gatewaySeconds)*1e6/float64(puts.Count), "gateways-us/put")
+	s.b.ReportMetric((sumCPUSeconds(s.Coordinators)-coordinatorSeconds)*1e6/putCount, "coordinators-us/put")
+	s.b.ReportMetric((sumCPUSeconds(s.Gateways)-gatewaySeconds)*1e6/putCount, "gateways-us/put")
 }
 
 // waitForAllEvents returns the first record of each key, and requires one for every key that the load has put.

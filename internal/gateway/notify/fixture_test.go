@@ -49,15 +49,17 @@ func runWithCluster(t *testing.T, cellCount, coordinatorCount int, test func(*te
 			clustertest.Config{CoordinatorCount: coordinatorCount, VolumeCount: 3})
 		f.connectClients()
 		require.NoError(t, f.store.CreateBucket(t.Context(), bucket))
-		for _, name := range []string{"a", "b"} {
-			require.NoError(t, f.admin.SetTarget(t.Context(), &protocol.SetNotificationTarget{
-				Name: name, Target: &protocol.NotificationTarget{
-					Name: name, Url: "http://" + name + ".invalid/", Secret: []byte(webhooktest.Secret), Buckets: []string{bucket},
-				},
-			}))
-		}
+		require.NoError(t, errors.Join(f.addTarget("a"), f.addTarget("b")))
 		f.setRules(newRule("a", "", allEvents...))
 		test(t, f)
+	})
+}
+
+func (f *fixture) addTarget(name string) error {
+	return f.admin.SetTarget(f.t.Context(), &protocol.SetNotificationTarget{
+		Name: name, Target: &protocol.NotificationTarget{
+			Name: name, Url: "http://" + name + ".invalid/", Secret: []byte(webhooktest.Secret), Buckets: []string{bucket},
+		},
 	})
 }
 
