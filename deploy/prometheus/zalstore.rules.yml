@@ -431,6 +431,12 @@ groups:
         annotations:
           summary: Volume {{ $labels.instance }} still holds bytes of replicas that it removed over an hour ago.
           action: This is expected after a mass deletion. Otherwise its disk is too slow or full.
+      - alert: ZalstoreMoveAbandoned
+        expr: max by (cell) (zalstore_move_idle_seconds and zalstore_raft_is_leader == 1) > 600
+        labels: {severity: warning}
+        annotations:
+          summary: No command has continued a move of slots for 10 minutes. After 24 hours its progress is discarded.
+          action: Repeat 'zalstore cell move', or run 'zalstore cell cancel'.
       - alert: ZalstoreSlotCopiesKept
         expr: max by (cell) (zalstore_slots_released) > 0
         for: 24h

@@ -111,6 +111,7 @@ func (c *coordinator) getView(_ context.Context, request *protocol.ViewRequest) 
 		view.Volumes, view.InitialCoordinatorAddresses = volumes.Routes, c.node.GetStatus().InitialMembers
 	}
 	view.SlotTable, view.DeploymentId = c.store.GetSlotTable(), c.config.DeploymentID
+	view.ExportIdleMillis = c.store.GetMove().GetIdleTime(view.LogTime).Milliseconds()
 	c.linkMonitor.AddSlowNodes(view)
 	return view, nil
 }

@@ -36,4 +36,13 @@ func (c *coordinator) registerSlotMetrics(factory promauto.Factory) {
 		}
 		return 0
 	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "zalstore_move_idle_seconds", Help: "Time since 'zalstore cell move' last called this source of a move, or 0.",
+	}, func() float64 { return c.store.GetMove().GetIdleTime(c.node.GetStatus().LogTime).Seconds() })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "zalstore_move_total_bytes", Help: "Content of the slots that this cell exports, at the start of their move.",
+	}, func() float64 { return float64(c.store.GetMove().GetInitialRows().GetContentBytes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "zalstore_move_copied_bytes", Help: "Content that the scan of an unfinished move has copied to this cell.",
+	}, func() float64 { return float64(c.store.GetMove().GetProgress().GetScanned().GetContentBytes()) })
 }

@@ -211,6 +211,8 @@ type View struct {
 	IsCellFenced    bool `protobuf:"varint,144,opt,name=is_cell_fenced,json=isCellFenced,proto3" json:"is_cell_fenced,omitempty"`
 	// The sender has a cell list, and knows that its cell has not been declared lost (R36).
 	HasCellLease bool `protobuf:"varint,180,opt,name=has_cell_lease,json=hasCellLease,proto3" json:"has_cell_lease,omitempty"`
+	// The time since the last call of the command whose move this cell exports, or 0. Only GetView sets it.
+	ExportIdleMillis int64 `protobuf:"varint,181,opt,name=export_idle_millis,json=exportIdleMillis,proto3" json:"export_idle_millis,omitempty"`
 	// That of the sender's cluster.json, or empty. Only GetView sets it.
 	DeploymentId  string `protobuf:"bytes,190,opt,name=deployment_id,json=deploymentId,proto3" json:"deployment_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -427,6 +429,13 @@ func (x *View) GetHasCellLease() bool {
 		return x.HasCellLease
 	}
 	return false
+}
+
+func (x *View) GetExportIdleMillis() int64 {
+	if x != nil {
+		return x.ExportIdleMillis
+	}
+	return 0
 }
 
 func (x *View) GetDeploymentId() string {
@@ -1669,7 +1678,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x05Empty\"]\n" +
 	"\vViewRequest\x12'\n" +
 	"\x0fvolumes_version\x18\x01 \x01(\x06R\x0evolumesVersion\x12%\n" +
-	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\x84\t\n" +
+	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\xb3\t\n" +
 	"\x04View\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1700,7 +1709,8 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x0fresume_revision\x18\x8e\x01 \x01(\x04R\x0eresumeRevision\x12+\n" +
 	"\x11is_cell_suspended\x18\x8f\x01 \x01(\bR\x0fisCellSuspended\x12%\n" +
 	"\x0eis_cell_fenced\x18\x90\x01 \x01(\bR\fisCellFenced\x12%\n" +
-	"\x0ehas_cell_lease\x18\xb4\x01 \x01(\bR\fhasCellLease\x12$\n" +
+	"\x0ehas_cell_lease\x18\xb4\x01 \x01(\bR\fhasCellLease\x12-\n" +
+	"\x12export_idle_millis\x18\xb5\x01 \x01(\x03R\x10exportIdleMillis\x12$\n" +
 	"\rdeployment_id\x18\xbe\x01 \x01(\tR\fdeploymentId\"\xe4\x01\n" +
 	"\x12CoordinatorLatency\x12(\n" +
 	"\x10log_write_micros\x18\x01 \x01(\x03R\x0elogWriteMicros\x12!\n" +

@@ -79,6 +79,7 @@ func (m *View) CloneVT() *View {
 	r.IsCellSuspended = m.IsCellSuspended
 	r.IsCellFenced = m.IsCellFenced
 	r.HasCellLease = m.HasCellLease
+	r.ExportIdleMillis = m.ExportIdleMillis
 	r.DeploymentId = m.DeploymentId
 	if rhs := m.CoordinatorAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -661,6 +662,9 @@ func (this *View) EqualVT(that *View) bool {
 		return false
 	}
 	if this.HasCellLease != that.HasCellLease {
+		return false
+	}
+	if this.ExportIdleMillis != that.ExportIdleMillis {
 		return false
 	}
 	if this.DeploymentId != that.DeploymentId {
@@ -1365,6 +1369,13 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.ExportIdleMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExportIdleMillis))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.HasCellLease {
 		i--
@@ -2980,6 +2991,9 @@ func (m *View) SizeVT() (n int) {
 	if m.HasCellLease {
 		n += 3
 	}
+	if m.ExportIdleMillis != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExportIdleMillis))
+	}
 	l = len(m.DeploymentId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4290,6 +4304,25 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasCellLease = bool(v != 0)
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExportIdleMillis", wireType)
+			}
+			m.ExportIdleMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExportIdleMillis |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 190:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeploymentId", wireType)

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
 	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/internal/slot"
@@ -42,6 +43,15 @@ func (m *Move) IsSource() bool {
 // IsDestination reports whether m, which may be nil, is the destination's record.
 func (m *Move) IsDestination() bool {
 	return m != nil && !m.Phase.IsReadable()
+}
+
+// GetIdleTime returns the time from the command's last call until logTime, or 0 unless m, which may be nil, is the
+// source's record.
+func (m *Move) GetIdleTime(logTime int64) time.Duration {
+	if !m.IsSource() {
+		return 0
+	}
+	return time.Duration(max(logTime-m.ActivityLogTime, 0)) * time.Millisecond
 }
 
 // DecodeSlots returns the slots of m, which Apply has validated. They are empty if m is nil.

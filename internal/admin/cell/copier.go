@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,7 +51,8 @@ type copier struct {
 	moveID              uint64
 	chunks              *chunkCopier
 	// versionPermits has maxConcurrentVersions permits.
-	versionPermits *semaphore.Weighted
+	versionPermits    *semaphore.Weighted
+	addedVersionCount atomic.Uint64
 	// lastScanPage is the latest page of a scan that has been copied, or nil.
 	lastScanPage *protocol.ItemPage
 }

@@ -168,11 +168,22 @@ func TestExportIsCancelledOnlyWithoutACommand(t *testing.T) {
 	runWithLimits(t, handover.ExportLimits{IdleTimeout: idleTimeout}, func(t *testing.T, f *fixture) {
 		expected := f.readAllVersions()
 		f.startMove()
-		time.Sleep(idleTimeout)
+		time.Sleep(idleTimeout / 2)
+		view, err := f.source.Router.FetchLeaderView(t.Context())
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, view.ExportIdleMillis, idleTimeout.Milliseconds()/2)
+		time.Sleep(idleTimeout / 2)
 		f.requireMoveIsUndone()
 
 		// The only page of the scan takes twice the timeout.
-		require.NoError(t, f.moveAllSlots(cell.MoveOptions{BytesPerSecond: photoCount * photoBytes / 40}))
+		var progress []cell.Progress
+		require.NoError(t, f.moveAllSlots(cell.MoveOptions{
+			BytesPerSecond: photoCount * photoBytes / 40, OnProgress: func(p cell.Progress) { progress = append(progress, p) },
+		}))
+		middle := progress[len(progress)/2]
+		require.False(t, middle.IsScanComplete)
+		require.Positive(t, middle.VersionCount, "the progress stands still during a page")
+		require.Less(t, middle.ContentBytes, middle.TotalContentBytes)
 		require.Equal(t, expected, f.readAllVersions())
 	})
 }

@@ -189,7 +189,7 @@ func (m *mover) loadCursors(ctx context.Context) (isOwned bool, _ error) {
 	default:
 		if _, err = m.raiseTermIfNeeded(ctx); err == nil {
 			m.cursors = move.Progress
-			m.status.setCursors(m.cursors)
+			m.status.setCursors(m.cursors, m.getCopied())
 			m.status.setError(nil)
 		}
 		return false, err

@@ -309,6 +309,7 @@ func TestPlanMoves(t *testing.T) {
 		defer cancel()
 		f.blockLeaders()
 		require.Error(t, cell.Move(ctx, f.source, f.destination, quarter, cell.MoveOptions{}))
+		time.Sleep(time.Second) // An attempt at the hand-over outlives the command.
 		f.cells.Fabric.Heal()
 		plan, err = cell.PlanMoves(t.Context(), cells, cells[1], half)
 		require.NoError(t, err)

@@ -35,11 +35,15 @@ type sharedStatus struct {
 	// initial is the first value of cursors in this run.
 	initial, cursors *protocol.ImportProgress
 	err              error
+	// copiedAtCursors is what this run had copied when it logged cursors.
+	copiedAtCursors *protocol.RowTotals
 }
 
-func (s *sharedStatus) setCursors(cursors *protocol.ImportProgress) {
+// setCursors takes the result of copier.getCopied.
+func (s *sharedStatus) setCursors(cursors *protocol.ImportProgress, copied *protocol.RowTotals) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.copiedAtCursors = copied
 	if s.cursors = cursors.CloneVT(); s.initial == nil {
 		s.initial = s.cursors
 	}
@@ -55,6 +59,11 @@ func (s *sharedStatus) setError(err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.err = err
+}
+
+// getCopied returns what this run has added to the destination.
+func (c *copier) getCopied() *protocol.RowTotals {
+	return &protocol.RowTotals{VersionCount: c.addedVersionCount.Load(), ContentBytes: c.chunks.copiedBytes.Load()}
 }
 
 func (m *mover) newProgressReporter(report func(Progress)) func(context.Context) {
@@ -75,6 +84,13 @@ func (m *mover) describeProgress(export *protocol.Move, elapsed time.Duration) P
 	defer m.status.mutex.Unlock()
 	cursors, totals := m.status.cursors, export.GetInitialRows()
 	scanned, initial := cursors.GetScanned(), m.status.initial.GetScanned()
+	// A page of the scan can take many minutes, so the progress includes what has been copied since the last one.
+	if copied, logged := m.getCopied(), m.status.copiedAtCursors; logged != nil && !cursors.GetIsScanComplete() {
+		scanned = &protocol.RowTotals{
+			VersionCount: scanned.GetVersionCount() + copied.VersionCount - logged.VersionCount,
+			ContentBytes: scanned.GetContentBytes() + copied.ContentBytes - logged.ContentBytes,
+		}
+	}
 	p := Progress{
 		VersionCount: scanned.GetVersionCount(), ContentBytes: scanned.GetContentBytes(),
 		HasTotals: totals != nil, TotalVersionCount: totals.GetVersionCount(), TotalContentBytes: totals.GetContentBytes(),

@@ -113,7 +113,7 @@ func (m *mover) logCursors(ctx context.Context, next *protocol.ImportProgress) e
 		}
 		m.cursors = next
 	}
-	m.status.setCursors(next)
+	m.status.setCursors(next, m.getCopied())
 	return nil
 }
 

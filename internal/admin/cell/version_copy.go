@@ -58,7 +58,11 @@ func (c *copier) addVersions(ctx context.Context, item *protocol.MoveItem, versi
 		imports.Go(func() error {
 			defer c.versionPermits.Release(1)
 			defer c.chunks.window.release(size)
-			return c.addVersion(ctx, item, version, own)
+			err := c.addVersion(ctx, item, version, own)
+			if err == nil {
+				c.addedVersionCount.Add(1)
+			}
+			return err
 		})
 	}
 	return imports.Wait()

@@ -43,6 +43,8 @@ type CellReport struct {
 	IsFenced    bool `json:"fenced,omitempty"`
 	// IsUnconfirmed means that the cell has restarted, and serves nothing until other cells confirm it (R36).
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
+	// Export is nil unless the cell is the source of a move.
+	Export *ExportReport `json:"export,omitempty"`
 	// The remaining fields are zero in StateAnswering.
 	VolumeCount      int   `json:"volume_count"`
 	Usage            Usage `json:"usage"`
@@ -64,6 +66,7 @@ func NewCellReport(number uint32, view *protocol.View, err error) CellReport {
 		Leader: view.LeaderAddress, OwnedSlots: owned.String(), OwnedSlotCount: owned.Len(),
 		CopiedSlotCount: view.SlotTable.SelectSlots(protocol.SlotPhase.IsCopy).Len(), slots: view.SlotTable,
 		IsSuspended: view.IsCellSuspended, IsFenced: view.IsCellFenced,
+		Export:        newExportReport(view),
 		IsUnconfirmed: len(view.CellList.GetCells()) > 1 && !view.HasCellLease && !view.IsCellSuspended,
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/slot"
 )
 
 // newCellReport returns a cell in which the lower half of the slots has lowerPhase, and the upper one upperPhase.
@@ -71,4 +72,17 @@ func TestGatewayIsListedOnceAndDownOnlyIfNoCellHearsIt(t *testing.T) {
 	merged := MergeReports([]CellReport{{Number: 0}, {Number: 1}}, []*Report{newReport(StateDown), newReport(StateReady)})
 	require.Equal(t, []GatewayReport{{Name: "a", State: StateReady}, {Name: "b", State: StateDown}}, merged.Gateways)
 	require.Equal(t, 1, strings.Count(strings.Join(merged.Warnings, "\n"), "has stopped reporting"), merged.Warnings)
+}
+
+func TestMoveIsShownAndCausesAWarningOnceAbandoned(t *testing.T) {
+	view := &protocol.View{SlotTable: new(protocol.SlotTable).Update(slot.NewRange(0, 9), func(r *protocol.SlotRange) {
+		r.Phase, r.PeerCell = protocol.SlotPhase_SLOT_EXPORTING, 2
+	})}
+	report := &Report{Cells: []CellReport{NewCellReport(1, view, nil)}}
+	require.Equal(t, []string{"slots 0-9 from cell 1 to cell 2"}, report.DescribeMoves())
+	require.Empty(t, describeAbandonedMoves(report))
+
+	view.ExportIdleMillis = time.Hour.Milliseconds()
+	report.Cells[0] = NewCellReport(1, view, nil)
+	require.Contains(t, describeAbandonedMoves(report), "from cell 1 to cell 2 for 1h0m0s")
 }

@@ -31,6 +31,7 @@ var clusterChecks = []Check{
 	{SeverityProblem, describeUnreconciledCells, "ZalstoreCellNotReconciled", "A cell is suspended or fenced"},
 	{SeverityProblem, describeUnconfirmedCells, "ZalstoreCellUnconfirmed", "A restarted cell is unconfirmed"},
 	{SeverityProblem, describeMisownedSlots, "ZalstoreSlotsWithoutOneOwner", "Slots lack exactly one owner"},
+	{SeverityWarning, describeAbandonedMoves, "ZalstoreMoveAbandoned", "A move is abandoned"},
 	{SeverityWarning, describeOldCopies, "ZalstoreSlotCopiesKept", "A copy of slots remains"},
 }
 

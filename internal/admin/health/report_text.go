@@ -34,6 +34,7 @@ func (r *Report) WriteText(table io.Writer) {
 	fmt.Fprintf(table, "Storage\t%s%s; %s of %s free%s\n", r.DescribeStorage(), r.DescribeCopies(),
 		humanize.IBytes(r.Usage.FreeBytes), humanize.IBytes(r.Usage.CapacityBytes), r.DescribeUnknownUsage())
 	r.writeSpace(table)
+	r.writeMoves(table)
 	r.writeStripes(table)
 	if r.Buckets != nil {
 		fmt.Fprintf(table, "Buckets\t%d\n", r.Buckets.Count)

@@ -67,7 +67,7 @@ func (l CellList) CallOwner(ctx context.Context, first *Client, call func(*Clien
 			switch err = call(remaining[index].Client); protocol.GetCode(err) {
 			case protocol.Code_WRONG_CELL, protocol.Code_SLOT_MOVING:
 			case protocol.Code_UNAVAILABLE:
-				outageErr = fmt.Errorf("cell %d: %w", remaining[index].Number, err)
+				outageErr = errors.Join(outageErr, fmt.Errorf("cell %d: %w", remaining[index].Number, err))
 			default:
 				return nil
 			}

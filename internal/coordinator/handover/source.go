@@ -23,7 +23,7 @@ type ExportLimits struct {
 
 func (l ExportLimits) isExceededBy(move *protocol.Move, logTime int64) bool {
 	return move.JournalEnd-move.JournalStart > cmp.Or(l.MaxJournalLength, 1<<24) ||
-		time.Duration(logTime-move.ActivityLogTime)*time.Millisecond > cmp.Or(l.IdleTimeout, 24*time.Hour)
+		move.GetIdleTime(logTime) > cmp.Or(l.IdleTimeout, 24*time.Hour)
 }
 
 // attempt is a request for one hand-over.

@@ -256,6 +256,7 @@ tests:
       - {series: 'zalstore_cell_unreconciled{cell="0"}', values: 0+0x20 1+0x10 0+0x2970}
       - {series: 'zalstore_cell_unconfirmed{cell="1"}', values: 0+0x20 1+0x10 0+0x2970}
       - {series: 'zalstore_slots_released{cell="0"}', values: 2048+0x3000}
+      - {series: 'zalstore_move_idle_seconds{cell="0"}', values: 9+0x20 700+30x10 0+0x2970}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 9m, exp_samples: []}
       - expr: group by (alertname, cell) (ALERTS{alertstate="firing"})
@@ -263,6 +264,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="ZalstoreCellNotReconciled", cell="0"}', value: 1}
           - {labels: '{alertname="ZalstoreCellUnconfirmed", cell="1"}', value: 1}
+          - {labels: '{alertname="ZalstoreMoveAbandoned", cell="0"}', value: 1}
           - {labels: '{alertname="ZalstoreNoLeader", cell="1"}', value: 1}
           - {labels: '{alertname="ZalstoreSlotsWithoutOneOwner"}', value: 1}
       - expr: group by (alertname, cell) (ALERTS{alertstate="firing"})
