@@ -18,8 +18,11 @@ func checkSourceLock(ctx context.Context, config Config) error {
 		return nil
 	}
 	bucket, err := config.Source.GetBucket(bucketlisting.WithoutUsage(ctx), config.SourceBucket)
+	if err != nil {
+		return fmt.Errorf("source: %w", err)
+	}
 	if bucket.Lock.IsEnabled {
 		return fmt.Errorf("bucket %s has Object Lock: %w", config.SourceBucket, ErrSourceHasLock)
 	}
-	return err
+	return nil
 }
