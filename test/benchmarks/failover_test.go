@@ -13,7 +13,7 @@ import (
 const failoverDuration = 4 * time.Second
 
 var (
-	loadPercent      = flag.Float64("load-percent", 80, "load of BenchmarkFailover, relative to a closed loop's rate")
+	loadPercent      = flag.Float64("load-percent", 80, "load of BenchmarkFailover, relative to the capacity")
 	coordinatorCount = flag.Int("coordinators", 3, "number of coordinators of BenchmarkFailover and BenchmarkZoneOutage")
 	isSkewed         = flag.Bool("skewed", false, "BenchmarkFailover has popular keys, and 30% of its puts overwrite")
 )

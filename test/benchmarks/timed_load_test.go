@@ -1,7 +1,9 @@
 package benchmarks_test
 
 import (
+	"flag"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +15,8 @@ import (
 
 const (
 	capacityConcurrency = 256
+	// The search for the capacity starts at firstSearchFraction of a closed loop's rate.
+	firstSearchFraction = 0.65
 	// The requests of the first affectedDuration after a fault count as affected.
 	affectedDuration = time.Second
 	// Service has recovered when the p99 of recoveryWindowCount consecutive windows is within its limit.
@@ -24,12 +28,28 @@ var p99Limits = map[bench.Operation]time.Duration{
 	bench.OperationGet: getP99LimitMillis * time.Millisecond, bench.OperationPut: putP99LimitMillis * time.Millisecond,
 }
 
-// measureCapacity returns the operations per second of a closed loop.
+var searchesCapacity = flag.Bool("search-capacity", false, "the capacity in BenchmarkFailover and "+
+	"BenchmarkZoneOutage is the highest rate of an open loop within the p99 limits, instead of a closed loop's rate")
+
+// measureCapacity returns operations per second, as -search-capacity selects.
 func (s *scenario) measureCapacity() float64 {
 	report, err := s.generator.Measure(s.b.Context(),
 		bench.Load{Concurrency: capacityConcurrency, Warmup: warmupDuration, Duration: steadyDuration})
 	require.NoError(s.b, err)
-	return report.Rate
+	s.b.ReportMetric(report.Rate, "closed-loop-ops/s")
+	if !*searchesCapacity {
+		return report.Rate
+	}
+	result, err := s.generator.SearchRate(s.b.Context(), bench.Load{
+		Rate: firstSearchFraction * report.Rate, Concurrency: *connectionCount, Warmup: warmupDuration / 4,
+		Duration: steadyDuration,
+	}, bench.SearchOptions{
+		Limits:          bench.Limits{GetP99: p99Limits[bench.OperationGet], PutP99: p99Limits[bench.OperationPut]},
+		MaxWrittenBytes: math.MaxInt64, OnStep: func(bench.SearchStep) {},
+	})
+	require.NoError(s.b, err)
+	require.True(s.b, result.HasConverged && result.Best != nil, "the search has found no capacity: %+v", result.Steps)
+	return result.Best.TargetRate
 }
 
 // timedLoad is an open loop of a fixed duration that keeps the latency of every request.
