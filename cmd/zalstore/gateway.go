@@ -14,6 +14,7 @@ import (
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/logging"
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/setting"
 	"github.com/zalvora/zalstore/internal/base/admission"
+	"github.com/zalvora/zalstore/internal/base/scheduling"
 	"github.com/zalvora/zalstore/internal/gateway"
 )
 
@@ -93,6 +94,10 @@ that 'zalstore bucket policy' allows.`,
 				return err
 			}
 			defer probe.Close()
+			if config.Poller, err = scheduling.NewPoller(); err != nil {
+				return err
+			}
+			defer config.Poller.Close()
 			clientConfig.GetSchedulingDelay = probe.GetDelay
 			installClientFaults(&clientConfig, environment.network)
 			if config.Client, err = client.New(clientConfig); err != nil {

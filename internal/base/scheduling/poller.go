@@ -1,0 +1,74 @@
+// Package scheduling orders the work of a process that is short of CPU (journal/gateway-scheduling.md).
+//
+// The Go runtime polls the network only when it has no runnable goroutine, or every 10 ms, and it has no priorities.
+// Each step of a request therefore waits for all other runnable work. This package postpones two kinds of work until
+// the next poll, so that the replies for the requests in progress go first: long computations, and new requests.
+package scheduling
+
+import (
+	"fmt"
+	"os"
+	"sync"
+	"syscall"
+)
+
+// Poller lets goroutines wait for the runtime's next poll of the network. It is safe for concurrent use.
+type Poller struct {
+	reader, writer *os.File
+	rawReader      syscall.RawConn
+
+	mutex sync.Mutex
+	// pollDone is nil while no byte is in the pipe.
+	pollDone chan struct{}
+}
+
+// NewPoller returns a poller, which the caller must close. It cannot be used inside a synctest bubble.
+func NewPoller() (*Poller, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, fmt.Errorf("create the pipe of the poller: %w", err)
+	}
+	rawReader, _ := reader.SyscallConn() // It fails only for a nil file.
+	return &Poller{reader: reader, writer: writer, rawReader: rawReader}, nil
+}
+
+// WaitForPoll returns after the runtime has polled the network, which takes microseconds in an idle process.
+// Concurrent callers share one poll. After Close, it returns at once.
+func (p *Poller) WaitForPoll() {
+	p.mutex.Lock()
+	if pollDone := p.pollDone; pollDone != nil {
+		p.mutex.Unlock()
+		<-pollDone
+		return
+	}
+	p.pollDone = make(chan struct{})
+	p.mutex.Unlock()
+
+	p.sendAndReceiveByte()
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	close(p.pollDone)
+	p.pollDone = nil
+}
+
+// sendAndReceiveByte writes inside RawConn.Read, because File.Read would find the byte without a poll. It ignores
+// errors, which occur only after Close.
+func (p *Poller) sendAndReceiveByte() {
+	var token [1]byte
+	isSent := false
+	_ = p.rawReader.Read(func(descriptor uintptr) (isDone bool) {
+		if isSent {
+			_, _ = syscall.Read(int(descriptor), token[:])
+			return true
+		}
+		_, err := p.writer.Write(token[:])
+		isSent = true
+		return err != nil
+	})
+}
+
+// Close frees the pipe.
+func (p *Poller) Close() {
+	_, _ = p.writer.Close(), p.reader.Close() // Nothing in the pipe is needed.
+}

@@ -1,0 +1,84 @@
+package scheduling
+
+import (
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// With runtime.Gosched instead, the reader would run only after 10 ms, which is thousands of iterations.
+func TestWaitForPollRunsTheReaderOfAReadyDescriptor(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	poller, err := NewPoller()
+	require.NoError(t, err)
+	defer poller.Close()
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer reader.Close()
+	defer writer.Close()
+	var receivedCount atomic.Int64
+	go func() {
+		for token := make([]byte, 1); ; receivedCount.Add(1) {
+			if _, err := reader.Read(token); err != nil {
+				return
+			}
+		}
+	}()
+	const iterationCount = 100
+	promptCount := 0
+	for iteration := range int64(iterationCount) {
+		_, err := writer.WriteString("x")
+		require.NoError(t, err)
+		poller.WaitForPoll()
+		poller.WaitForPoll()
+		if receivedCount.Load() > iteration {
+			promptCount++
+		}
+	}
+	// The kernel can deschedule the reader's thread inside its system call.
+	require.Greater(t, promptCount, iterationCount/2)
+}
+
+func TestCloseEndsConcurrentWaitsForPolls(t *testing.T) {
+	poller, err := NewPoller()
+	require.NoError(t, err)
+	var callers sync.WaitGroup
+	var returnCount atomic.Int64
+	for range 8 {
+		callers.Go(func() {
+			for range 1000 {
+				if poller.WaitForPoll(); returnCount.Add(1) == 4000 {
+					poller.Close()
+				}
+			}
+		})
+	}
+	callers.Wait()
+	require.EqualValues(t, 8000, returnCount.Load())
+}
+
+func TestComputationKeepsItsShareBesideOtherWork(t *testing.T) {
+	const stepDuration, stepCount = 100 * time.Microsecond, 1000
+	for pollDuration, expectedPollCount := range map[time.Duration]int{
+		time.Microsecond: stepCount / 2, 4 * time.Millisecond: stepCount / 10, time.Minute: stepCount / 100,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			pollCount := 0
+			y := &yielder{startTime: time.Now(), waitForPoll: func() {
+				pollCount++
+				time.Sleep(pollDuration)
+			}}
+			for range stepCount {
+				y.yield()
+				time.Sleep(stepDuration)
+			}
+			require.Equal(t, expectedPollCount, pollCount, "polls of %v", pollDuration)
+		})
+	}
+}
