@@ -41,7 +41,7 @@ func BenchmarkFailover(b *testing.B) {
 func (s *scenario) measureFailover(fault outageFault, findTarget func() *node) {
 	rate, target := s.measureCapacity()**loadPercent/100, findTarget()
 	load := s.startTimedLoad(rate, steadyDuration+failoverDuration)
-	time.Sleep(steadyDuration)
+	s.sleepAndReportCPU(steadyDuration, "before")
 	faultTime := time.Now()
 	fault.inject(target)
 	load.waitForEnd()

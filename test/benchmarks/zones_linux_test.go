@@ -136,7 +136,7 @@ func (s *zoneScenario) measureOutage(hitsLeader, losesPower bool) {
 	}
 	isCutOff, members := &s.network.zones[zoneIndex].isCutOff, s.listZoneNodes(zoneIndex)
 	load := s.startTimedLoad(rate, steadyDuration+zoneOutageDuration+zoneReturnDuration)
-	time.Sleep(steadyDuration - gatewayDrainDuration)
+	s.sleepAndReportCPU(steadyDuration-gatewayDrainDuration, "before")
 	s.balancer.excludedIndex.Store(int64(zoneIndex))
 	time.Sleep(gatewayDrainDuration)
 	faultTime := time.Now()
@@ -150,7 +150,7 @@ func (s *zoneScenario) measureOutage(hitsLeader, losesPower bool) {
 			member.Start()
 		}
 	}
-	time.Sleep(zoneReturnDuration / 2)
+	s.sleepAndReportCPU(zoneReturnDuration/2, "return")
 	s.Gateways[zoneIndex].WaitUntilReady()
 	s.balancer.excludedIndex.Store(-1)
 
