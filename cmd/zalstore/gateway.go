@@ -98,6 +98,7 @@ that 'zalstore bucket policy' allows.`,
 				return err
 			}
 			defer config.Poller.Close()
+			defer scheduling.EnableYielding(config.Poller)()
 			clientConfig.GetSchedulingDelay = probe.GetDelay
 			installClientFaults(&clientConfig, environment.network)
 			if config.Client, err = client.New(clientConfig); err != nil {

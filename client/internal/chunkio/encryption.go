@@ -3,6 +3,7 @@ package chunkio
 import (
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/base/chunkcipher"
+	"github.com/zalvora/zalstore/internal/base/scheduling"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -24,6 +25,7 @@ func (w *chunkWrite) changeKey(key *chunkcipher.DataKey) error {
 // preparePayload sets what the transactions stage. It takes over the reference to plaintext, and encrypts in place
 // unless the cache or a digest has another. A second buffer would double the memory of parts that arrive together.
 func (w *chunkWrite) preparePayload(plaintext *buffer.Buffer, key *chunkcipher.DataKey) {
+	scheduling.YieldBefore(plaintext.Len())
 	w.payload, w.seal, w.key = plaintext, nil, key
 	if key != nil && !plaintext.IsShared() {
 		w.seal = key.Encrypt(plaintext.Bytes(), plaintext.Bytes())

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/faulthook"
+	"github.com/zalvora/zalstore/internal/base/scheduling"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/internal/rpc/retry"
@@ -52,6 +53,7 @@ type staging struct {
 // stage sends the payload to the volumes of placement and returns all of their votes.
 func (w *chunkWrite) stage(ctx context.Context, placement *protocol.BeginResponse) ([]*protocol.Vote, error) {
 	volumeCount := len(placement.Volumes)
+	scheduling.YieldBefore(volumeCount * w.payload.Len())
 	phase := staging{
 		write: w, placement: placement, startTime: time.Now(),
 		pendingVolumeIDs: make([]protocol.VolumeID, volumeCount), votes: make([]*protocol.Vote, 0, volumeCount),

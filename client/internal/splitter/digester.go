@@ -4,10 +4,12 @@ import (
 	"crypto/md5"
 	"hash"
 	"io"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/base/scheduling"
 )
 
 const maxQueuedSegments = 16
@@ -46,7 +48,7 @@ func (d *digester) startWorkers() {
 		d.workers.Go(func() (err error) {
 			for next := range queue {
 				if err == nil {
-					_, err = writer.Write(next.data)
+					err = writeInSlices(writer, next.data)
 				}
 				next.owner.Release()
 			}
@@ -60,7 +62,7 @@ func (d *digester) write(owner *buffer.Buffer, data []byte) error {
 	for index, writer := range d.writers {
 		if d.queues != nil {
 			d.queues[index] <- segment{data: data, owner: owner.Retain()}
-		} else if _, err := writer.Write(data); err != nil {
+		} else if err := writeInSlices(writer, data); err != nil {
 			return err
 		}
 	}
@@ -74,4 +76,15 @@ func (d *digester) close() error {
 	}
 	d.queues = nil
 	return d.workers.Wait()
+}
+
+// writeInSlices lets gets pass between two slices of data.
+func writeInSlices(writer io.Writer, data []byte) error {
+	for slice := range slices.Chunk(data, scheduling.SliceBytes) {
+		scheduling.YieldBefore(len(slice))
+		if _, err := writer.Write(slice); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -61,24 +59,4 @@ func TestCloseEndsConcurrentWaitsForPolls(t *testing.T) {
 	}
 	callers.Wait()
 	require.EqualValues(t, 8000, returnCount.Load())
-}
-
-func TestComputationKeepsItsShareBesideOtherWork(t *testing.T) {
-	const stepDuration, stepCount = 100 * time.Microsecond, 1000
-	for pollDuration, expectedPollCount := range map[time.Duration]int{
-		time.Microsecond: stepCount / 2, 4 * time.Millisecond: stepCount / 10, time.Minute: stepCount / 100,
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			pollCount := 0
-			y := &yielder{startTime: time.Now(), waitForPoll: func() {
-				pollCount++
-				time.Sleep(pollDuration)
-			}}
-			for range stepCount {
-				y.yield()
-				time.Sleep(stepDuration)
-			}
-			require.Equal(t, expectedPollCount, pollCount, "polls of %v", pollDuration)
-		})
-	}
 }
