@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"net/url"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -42,22 +43,39 @@ func holdAccount(ctx context.Context, store *s3.Client, user string) error {
 	if err != nil {
 		return err
 	}
-	listing := &s3.ListObjectVersionsInput{Bucket: new(photoBucket), Prefix: &prefix}
-	for pages := s3.NewListObjectVersionsPaginator(store, listing); pages.HasMorePages(); {
-		page, err := pages.NextPage(ctx)
+	// A user can upload a key with a control character, which XML cannot hold. The SDK's paginator would not decode the
+	// marker of a URL-encoded listing.
+	listing := &s3.ListObjectVersionsInput{Bucket: new(photoBucket), Prefix: &prefix, EncodingType: types.EncodingTypeUrl}
+	for {
+		page, err := store.ListObjectVersions(ctx, listing)
 		if err != nil {
 			return err
 		}
 		for _, version := range page.Versions {
-			_, err := store.PutObjectLegalHold(ctx, &s3.PutObjectLegalHoldInput{
-				Bucket: new(photoBucket), Key: version.Key, VersionId: version.VersionId,
-				LegalHold: &types.ObjectLockLegalHold{Status: types.ObjectLockLegalHoldStatusOn},
-			})
-			if err != nil {
+			if err := holdVersion(ctx, store, version); err != nil {
 				return err
 			}
-			fmt.Println("held", *version.Key, *version.VersionId)
 		}
+		keyMarker, err := url.QueryUnescape(aws.ToString(page.NextKeyMarker))
+		if err != nil || !aws.ToBool(page.IsTruncated) {
+			return err
+		}
+		listing.KeyMarker, listing.VersionIdMarker = &keyMarker, page.NextVersionIdMarker
 	}
-	return nil
+}
+
+// holdVersion takes an entry of a URL-encoded listing.
+func holdVersion(ctx context.Context, store *s3.Client, version types.ObjectVersion) error {
+	key, err := url.QueryUnescape(*version.Key)
+	if err != nil {
+		return err
+	}
+	_, err = store.PutObjectLegalHold(ctx, &s3.PutObjectLegalHoldInput{
+		Bucket: new(photoBucket), Key: &key, VersionId: version.VersionId,
+		LegalHold: &types.ObjectLockLegalHold{Status: types.ObjectLockLegalHoldStatusOn},
+	})
+	if err == nil {
+		_, err = fmt.Printf("held %q %s\n", key, *version.VersionId)
+	}
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"log"
+	"net/url"
 	"os"
 	"sync"
 	"time"
@@ -96,13 +97,19 @@ func (t *thumbnailer) runListings(ctx context.Context) {
 }
 
 func (t *thumbnailer) updateKeysOf(ctx context.Context, bucket string) error {
-	for pages := s3.NewListObjectsV2Paginator(t.store, &s3.ListObjectsV2Input{Bucket: &bucket}); pages.HasMorePages(); {
+	// A user can upload a key with a control character, which XML cannot hold.
+	listing := &s3.ListObjectsV2Input{Bucket: &bucket, EncodingType: types.EncodingTypeUrl}
+	for pages := s3.NewListObjectsV2Paginator(t.store, listing); pages.HasMorePages(); {
 		page, err := pages.NextPage(ctx)
 		if err != nil {
 			return err
 		}
 		for _, object := range page.Contents {
-			if err := t.updateThumbnail(ctx, *object.Key); err != nil {
+			key, err := url.QueryUnescape(*object.Key)
+			if err != nil {
+				return err
+			}
+			if err := t.updateThumbnail(ctx, key); err != nil {
 				return err
 			}
 		}
