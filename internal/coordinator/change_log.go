@@ -70,6 +70,10 @@ func (l *leadership) logMutationOutcome(
 		return callback
 	}
 	return func(outcome *protocol.Outcome, err error) {
+		// The request may name no version, and an operator who repeats it after a restore needs one.
+		if mutation.GetSetObjectLock() != nil && outcome.GetVersionId() != "" {
+			details = append(details, slog.String("version_id", outcome.VersionId))
+		}
 		callback(outcome, err)
 		l.logChange(ctx, operation, proposer.RequireSuccess(outcome, err), details...)
 	}

@@ -25,6 +25,7 @@ type logRecord struct {
 	RequestID           string `json:"request_id"`
 	Operation           string
 	Bucket, Key, Error  string
+	VersionID           string `json:"version_id"`
 	AccessKey           string `json:"access_key"`
 	UnverifiedAccessKey string `json:"unverified_access_key"`
 	RemoteAddress       string `json:"remote_address"`
@@ -142,17 +143,23 @@ func TestLeaderLogsAdministrativeChangesAndDirectDeletes(t *testing.T) {
 		&s3.DeleteObjectInput{Bucket: new("photos"), Key: new("gateway")})
 	require.NoError(t, err)
 	require.Error(t, cluster.NewClient().DeleteBucket(t.Context(), "absent"))
+	cluster.MustRun("bucket", "create", "records", "--object-lock")
+	store := cluster.NewClient()
+	held, err := store.Put(t.Context(), "records", "held", strings.NewReader("photo"), nil)
+	require.NoError(t, err)
+	_, err = store.SetLegalHold(t.Context(), "records", "held", "", true)
+	require.NoError(t, err)
 	cluster.StopDev()
 
 	var actual []string
 	for _, record := range readLogRecords(t, []string{"change"}, cluster.Coordinators...) {
-		actual = append(actual,
-			strings.Join(strings.Fields(fmt.Sprintln(record.Operation, record.Bucket, record.Key, record.Error)), " "))
+		fields := fmt.Sprintln(record.Operation, record.Bucket, record.Key, record.VersionID, record.Error)
+		actual = append(actual, strings.Join(strings.Fields(fields), " "))
 		require.Contains(t, record.RemoteAddress, "127.0.0.1:")
 	}
 	require.Subset(t, actual, []string{
 		"CreateBucket photos", "CreateAccessKey", "RotateDataKey", "DeleteObject photos direct",
-		"DeleteBucket absent BUCKET_NOT_FOUND",
+		"DeleteBucket absent BUCKET_NOT_FOUND", "SetObjectLock records " + string(held.VersionID),
 	})
 	require.NotContains(t, actual, "DeleteObject photos gateway")
 	require.NotContains(t, actual, "GetStatus")
