@@ -113,7 +113,20 @@ func (c *Client) storeAccessKey(
 	outcome, err := c.mutate(ctx, homeTarget, fields, &protocol.Mutation{Operation: &protocol.Mutation_CreateAccessKey{
 		CreateAccessKey: &protocol.CreateAccessKey{AccessKey: key},
 	}})
-	return outcome, exportError(err)
+	return outcome, c.explainGrantRefusal(grants, exportError(err))
+}
+
+// explainGrantRefusal names the actions that the cluster's version lacks, for which the leader reports only a bit set.
+func (c *Client) explainGrantRefusal(grants []Grant, err error) error {
+	var newActions Actions
+	for _, grant := range grants {
+		newActions |= grant.Actions & AllActions &^ protocol.Version2Actions
+	}
+	isOld := func(cell *cellClient) bool { return cell.router.GetClusterVersion() < protocol.ClusterVersion3 }
+	if newActions != 0 && errors.Is(err, ErrInvalidArgument) && slices.ContainsFunc(c.listCellsByPreference(), isOld) {
+		return fmt.Errorf("a grant of %v needs cluster version 3: %w", newActions, err)
+	}
+	return err
 }
 
 // readCreatedKey reports a failed read as ErrOutcomeUnknown, because ErrUnavailable would deny that the key exists.

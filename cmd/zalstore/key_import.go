@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -107,16 +108,36 @@ func (p *keyImportPlan) run(
 			return err
 		}
 	}
-	for index, key := range p.missingKeys {
-		if err := destination.ImportAccessKey(ctx, key); err != nil {
-			return fmt.Errorf("import access key %s, after %d of %s: %w", key.ID, index, keyCount, err)
-		}
+	if err := p.importMissingKeys(ctx, destination); err != nil {
+		return err
 	}
 	summary := fmt.Sprintf("Imported %s; %d already existed", keyCount, p.UnchangedCount)
 	if len(p.OnlyInDestination) > 0 {
 		summary += "\nThe source lacks these keys. Revoke those that it has revoked:" + formatKeyLines(p.OnlyInDestination)
 	}
 	return output.PrintLine(p, "%s", summary)
+}
+
+// importMissingKeys continues past a refused key, which would otherwise block the later ones in every repetition.
+func (p *keyImportPlan) importMissingKeys(ctx context.Context, destination *client.Client) error {
+	var errs []error
+	importedCount := 0
+	for _, key := range p.missingKeys {
+		err := destination.ImportAccessKey(ctx, key)
+		if err == nil {
+			importedCount++
+			continue
+		}
+		errs = append(errs, fmt.Errorf("import access key %s: %w", key.ID, err))
+		if !errors.Is(err, client.ErrInvalidArgument) {
+			break
+		}
+	}
+	if len(errs) == 0 {
+		return nil
+	}
+	return fmt.Errorf("imported %d of %s: %w", importedCount, english.Plural(len(p.missingKeys), "access key", ""),
+		errors.Join(errs...))
 }
 
 func formatKeyLines(keys []accessKeyResult) string {

@@ -20,6 +20,7 @@ func TestClusterVersion2RefusesLocksAndStillGrantsAllActions(t *testing.T) {
 		require.EqualValues(t, protocol.Version2Actions, key.Grants[0].Actions)
 		_, err = f.store.CreateAccessKey(ctx, "lock", []client.Grant{{Bucket: "photos", Actions: client.ActionLock}})
 		require.ErrorIs(t, err, client.ErrInvalidArgument)
+		require.ErrorContains(t, err, "a grant of lock needs cluster version 3")
 
 		require.NoError(t, f.store.SetVersioning(ctx, "photos", client.VersioningEnabled))
 		require.ErrorContains(t, f.store.SetBucketLock(ctx, "photos", client.DefaultRetention{}), "cluster version 3")
