@@ -78,7 +78,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [status-hides-maintenance-refusal](status-hides-maintenance-refusal.md), [status-misses-slow-restart-loop](status-misses-slow-restart-loop.md),
 [status-omits-half-of-witnesses](status-omits-half-of-witnesses.md),
 [status-names-absent-restore](status-names-absent-restore.md), [status-shows-guesses](status-shows-guesses.md), [target-has-host-name](target-has-host-name.md),
-[unprobed-coordinator-links](unprobed-coordinator-links.md)
+[unprobed-coordinator-links](unprobed-coordinator-links.md), [lock-log-omits-version](lock-log-omits-version.md)
 
 ## Maintenance, drains and removal
 
@@ -182,7 +182,9 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 [client-commits-without-replicas](client-commits-without-replicas.md), [config-inside-another-struct](config-inside-another-struct.md),
 [every-role-yields-the-password](every-role-yields-the-password.md), [limits-of-role-secrets](limits-of-role-secrets.md),
-[revoked-key-open-requests](revoked-key-open-requests.md), [volume-secret-stops-cluster](volume-secret-stops-cluster.md)
+[revoked-key-open-requests](revoked-key-open-requests.md), [volume-secret-stops-cluster](volume-secret-stops-cluster.md),
+[example-cannot-list-control-characters](example-cannot-list-control-characters.md), [failover-procedure-omits-settings](failover-procedure-omits-settings.md),
+[key-import-stops-at-refused-key](key-import-stops-at-refused-key.md)
 
 ## Tests
 
