@@ -45,7 +45,8 @@ type Entry struct {
 	// Headers is nil if the volumes hold none, as for every object of one chunk, or if those of the key's current version
 	// apply. Reinstate then keeps the headers that a version with the same ETag has at that time.
 	Headers map[string]string `json:"headers,omitzero"`
-	// Lock is only read. Without a retention in it, the reinstated version gets the default of its bucket.
+	// Lock is only read. Without a retention in it, the reinstated version gets that of a current version with the
+	// same ETag, or else the default of its bucket. It also keeps such a version's legal hold.
 	Lock Lock `json:"lock,omitzero"`
 	// NoncurrentVersionID is set if the write is no later one, but a copy of an unreadable noncurrent version of Key.
 	NoncurrentVersionID string `json:"noncurrent_version_id,omitempty"`

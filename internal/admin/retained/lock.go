@@ -2,6 +2,7 @@ package retained
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -35,6 +36,30 @@ func (l *Lock) UnmarshalJSON(text []byte) error {
 	var err error
 	if fields.Mode != "" {
 		l.Retention.Mode, err = client.ParseRetentionMode(fields.Mode)
+	}
+	return err
+}
+
+// selectLock returns the lock with which entry is reinstated. If entry only puts the content of the current version
+// back, that adds the version's legal hold and unexpired retention, because the operator then discards the version.
+func (c Cluster) selectLock(ctx context.Context, entry Entry) (client.ObjectLock, error) {
+	lock := entry.Lock.ObjectLock
+	current, err := c.findObject(ctx, entry.getName(), "")
+	if current == nil || current.ETag != entry.ETag {
+		return lock, err
+	}
+	lock.HasLegalHold = lock.HasLegalHold || current.Lock.HasLegalHold
+	if lock.Retention.Mode == client.RetentionNone && current.Lock.Retention.Until.After(time.Now()) {
+		lock.Retention = current.Lock.Retention
+	}
+	return lock, err
+}
+
+// checkLockUnchanged returns errHeadersChanged unless selectLock still returns expected.
+func (c Cluster) checkLockUnchanged(ctx context.Context, entry Entry, expected client.ObjectLock) error {
+	actual, err := c.selectLock(ctx, entry)
+	if err == nil && actual != expected {
+		return errHeadersChanged
 	}
 	return err
 }

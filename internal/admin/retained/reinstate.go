@@ -202,7 +202,7 @@ var (
 		"enable versioning, repeat the command, and suspend it again")
 	errDestroysContent = errors.New("a put would destroy its present content, and the bucket may have had versioning " +
 		"after the backup; enable versioning and repeat the command, or pass --force if the key was overwritten")
-	errHeadersChanged = errors.New("its headers or tags changed during the copy; repeat the command")
+	errHeadersChanged = errors.New("its headers, tags or lock changed during the copy; repeat the command")
 	errWrongETag      = errors.New("etag is not that of the recovered object")
 	errMarked         = errors.New("an earlier run has tried this line, and the key may have been deleted since")
 )
@@ -235,7 +235,9 @@ func (c Cluster) copyObject(ctx context.Context, source, marker objectName, entr
 		return fmt.Errorf("%w: %v has %s, expected %s", errWrongETag, source, object.ETag, entry.ETag)
 	}
 	l := getLayout(object)
-	l.lock = entry.Lock.ObjectLock
+	if l.lock, err = c.selectLock(ctx, entry); err != nil {
+		return err
+	}
 	var checkHeaders func() error
 	if l.headers, checkHeaders, err = c.selectHeaders(ctx, entry, l.headers); err != nil {
 		return err
@@ -251,7 +253,7 @@ func (c Cluster) copyObject(ctx context.Context, source, marker objectName, entr
 				return err
 			}
 		}
-		if err := checkHeaders(); err != nil {
+		if err := cmp.Or(checkHeaders(), c.checkLockUnchanged(ctx, entry, l.lock)); err != nil {
 			return err
 		}
 		err := c.createMarker(ctx, marker)
