@@ -4,7 +4,8 @@ A model that had written none of these features read their code, and then used t
 processes of an unchanged binary: 239141b4, and for stripes, `cell add`, the rollback and retries a later build with the fixes below. Most cases ran once.
 
 No request removed or weakened a locked version, no token reached a key outside its prefix, and no event was wrong, out of order or lost without a record. The
-defects were in the example, the procedures and the messages.
+defects were in the example, the procedures and the messages. Another test then found that [a reinstatement dropped locks](bugs/reinstatement-drops-lock.md). This review
+had reinstated only later writes, and missed that.
 
 ## Defects
 
@@ -14,6 +15,7 @@ defects were in the example, the procedures and the messages.
 | The failover procedure omitted the public access block, Object Lock, the targets and the sequencers. | [Fixed](bugs/failover-procedure-omits-settings.md) |
 | The leader's log did not say which version a change of a lock had affected. | [Fixed](bugs/lock-log-omits-version.md) |
 | One refused key stopped `key import` in every repetition, and at cluster version 2 the refusal named only a bit set. | [Fixed](bugs/key-import-stops-at-refused-key.md) |
+| `dump` printed a target's URL with its path and query, which may hold a token. `--signing-secret-file` refused a file with a byte order mark. | [Fixed](bugs/dump-shows-target-url.md) |
 | `key import` restores a key that a cluster with one cell has revoked. | [Open](../docs/known-issues.md#exposed-secrets-late-erasure-and-gaps-in-the-log) |
 | No log has the lock that a put has requested, so after a restore only the application's records can supply it. | Stated in the manual |
 | `AssumeRole` works before the raise, and a gateway of 33daf671 answers its credentials with `InvalidAccessKeyId`. | Stated in the manual |

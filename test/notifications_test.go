@@ -43,7 +43,7 @@ func startWebhook(t *testing.T, cluster *testcluster.Cluster) *webhook {
 	}
 	w.startServer()
 	t.Cleanup(func() { w.server.Close() })
-	secretPath := writeFile(t, "webhook.secret", []byte(webhooktest.FormatSecret()+"\r\n"))
+	secretPath := writeFile(t, "webhook.secret", []byte("\ufeff"+webhooktest.FormatSecret()+"\r\n"))
 	require.Equal(t, "TARGET_ARN="+thumbnailsARN+"\n", cluster.MustRun("target", "add", "thumbnails", "--url",
 		"http://"+w.address+"/events?token=hidden-token", "--bucket", "photos", "--allow-network", "127.0.0.0/8",
 		"--signing-secret-file", secretPath))
@@ -223,7 +223,9 @@ func TestTargetCommandsKeepTheSecret(t *testing.T) {
 		node.Stop()
 		rows := cluster.MustRun("dump", "backup", listBackups(t, directory, cell)[0])
 		require.Contains(t, rows, `"table":"target"`)
-		outputs = append(outputs, rows, cluster.MustRun("dump", "raft-log", node.DataDirectory))
+		entries := cluster.MustRun("dump", "raft-log", node.DataDirectory)
+		require.NotContains(t, rows+entries, "hidden-token")
+		outputs = append(outputs, rows, entries)
 	}
 	for _, secret := range []string{webhooktest.Secret, cluster.Manifest.S3.SecretAccessKey} {
 		require.NotContains(t, strings.Join(outputs, ""), secret)

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/console"
 	"github.com/zalvora/zalstore/internal/admin/operator"
@@ -112,9 +114,12 @@ func trimElements(texts []string) {
 	}
 }
 
-// readSigningSecret ignores surrounding white space.
+// readSigningSecret ignores a byte order mark and surrounding white space.
 func readSigningSecret(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
+	if err == nil {
+		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("--signing-secret-file: %w", err)
 	}

@@ -49,7 +49,8 @@ func (l *leadership) logAdminCall(ctx context.Context, methodName string, reques
 	}
 	if change, _ := request.(*protocol.SetNotificationTarget); change.GetTarget() != nil {
 		change = change.CloneVT()
-		request, change.Target.Secret, change.Target.Url = change, nil, change.Target.GetOrigin()
+		change.Target.RemoveSecrets()
+		request = change
 	}
 	var details []slog.Attr
 	if _, isSecret := request.(*protocol.SetRootKey); !isSecret {

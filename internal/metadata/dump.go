@@ -90,7 +90,7 @@ func (r *reader) describeRow(key, value []byte) dumpedRow {
 	case schema.TableTarget:
 		target := &protocol.NotificationTarget{}
 		message := decode(target)
-		target.Secret = nil
+		target.RemoveSecrets()
 		return dumpedRow{"target", nil, message}
 	case schema.TableBucket:
 		return dumpedRow{"bucket", nil, decode(&metadatapb.Bucket{})}

@@ -47,6 +47,11 @@ func (t *NotificationTarget) GetOrigin() string {
 	return parsed.Scheme + "://" + parsed.Host
 }
 
+// RemoveSecrets clears the signing secret, and the parts of the URL that may hold a token.
+func (t *NotificationTarget) RemoveSecrets() {
+	t.Secret, t.Url = nil, t.GetOrigin()
+}
+
 // Validate accepts a target without a secret. It parses neither the URL nor the networks, because the result of Apply
 // must not depend on a library's version.
 func (t *NotificationTarget) Validate() error {

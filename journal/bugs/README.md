@@ -132,7 +132,8 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [reinstate-replaces-original](reinstate-replaces-original.md), [reinstate-reverts-tags](reinstate-reverts-tags.md),
 [release-erases-redundancy](release-erases-redundancy.md), [release-leaves-content](release-leaves-content.md),
 [release-without-recovery](release-without-recovery.md), [released-retention-returns](released-retention-returns.md),
-[removal-during-retention](removal-during-retention.md), [upload-after-raise-has-no-record](upload-after-raise-has-no-record.md)
+[removal-during-retention](removal-during-retention.md), [upload-after-raise-has-no-record](upload-after-raise-has-no-record.md),
+[reinstatement-drops-lock](reinstatement-drops-lock.md)
 
 ## Repair
 
@@ -184,7 +185,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [every-role-yields-the-password](every-role-yields-the-password.md), [limits-of-role-secrets](limits-of-role-secrets.md),
 [revoked-key-open-requests](revoked-key-open-requests.md), [volume-secret-stops-cluster](volume-secret-stops-cluster.md),
 [example-cannot-list-control-characters](example-cannot-list-control-characters.md), [failover-procedure-omits-settings](failover-procedure-omits-settings.md),
-[key-import-stops-at-refused-key](key-import-stops-at-refused-key.md)
+[key-import-stops-at-refused-key](key-import-stops-at-refused-key.md), [dump-shows-target-url](dump-shows-target-url.md)
 
 ## Tests
 

@@ -133,7 +133,7 @@ func dumpLog(fs vfs.FS, directory string, output io.Writer) error {
 			setting.RootKey = nil
 		}
 		if target := command.GetSetNotificationTarget().GetTarget(); target != nil {
-			target.Secret = nil
+			target.RemoveSecrets()
 		}
 		state.RemoveSecretSettings(cmp.Or(command.GetDeliverSetting().GetPage(), command.GetReplaceSettings().GetPage()))
 		return json.Marshal(protocol.JSONMessage{Message: &command})
