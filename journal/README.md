@@ -56,6 +56,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [The shapes of stripes](stripe-shapes.md)
 - [A stripe's names in memory](stripe-rows.md)
 - [Converting chunks to stripes](stripe-conversion.md)
+- [The speed and space of stripes](stripe-speed.md)
 
 ## Reads
 

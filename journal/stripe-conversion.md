@@ -27,7 +27,8 @@ Because an update of the library could change the parity, a process checks golde
 
 - **Former replicas stay in the row.** The first design had a third deletion queue that waited for a backup. A delete would then have had to search that queue to meet the erasure deadline. With the names in the row, a delete
   releases them, and `DropFormerReplicas` moves them to the existing queue.
-- **Each volume computes its own fragment.** The leader handles no content, and volumes still cannot write to each other. In the simulation, a conversion to 8+3 reads 6.3 times the chunk.
+- **Each volume fetches its own fragment.** The leader handles no content, and volumes still cannot write to each other. At first it also computed that fragment, so a conversion to 8+3 sent 6.3 times the chunk.
+  Now [the source does](stripe-speed.md#the-source-encodes-the-fragments).
 - **The commit names its verifier,** so that Apply can check that it is outside the stripe.
 - **A range fetches the block checksums with one more read.** The design kept them for the whole download. That state was left out.
 - **Conversion pauses only while repair is copying.** Pausing for any backlog would let one chunk without a destination stop it for good.
@@ -77,4 +78,4 @@ dd8305e0 ran three times on 32 cores and one disk, with the default of 2,000 pho
 | Allocated space factor, before and after | 3.03; **3.79** | 3.03; **3.64** | 3.03; **2.88** | 1.6 |
 
 The conversion misses its goals. **The space had not returned when the benchmark measured it,** which it does after the first interval in which the allocation
-does not shrink. The volumes may not have begun to punch the holes by then, but these runs do not show that.
+does not shrink. The volumes [had not begun to punch the holes](stripe-speed.md).

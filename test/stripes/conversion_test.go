@@ -209,3 +209,30 @@ func TestConversionWaitsForAVolumeToSpare(t *testing.T) {
 		require.Empty(t, f.waitForStripes(2).PauseReason)
 	}, disableRepair)
 }
+
+func TestConversionReadsItsSourceOnce(t *testing.T) {
+	runWithVolumes(t, 12, 12, func(t *testing.T, f *fixture) {
+		f.putPhotos(1)
+		time.Sleep(10 * time.Second) // The scrubbers' first passes read the replicas.
+		var readCount atomic.Int64
+		injectIntoSegments(f.Cluster.Volumes, disktest.Read, func() error {
+			readCount.Add(1)
+			return nil
+		})
+		f.convert(1)
+		require.EqualValues(t, 1+11, readCount.Load(), "the replica, and the verification of each fragment")
+	})
+}
+
+func TestConversionSkipsUnreadableSources(t *testing.T) {
+	runWithVolumes(t, 6, 6, func(t *testing.T, f *fixture) {
+		f.putPhotos(1)
+		nodes := f.listFragmentNodes("photo-0")
+		for index, replica := range f.ListReplicas("photo-0")[:2] {
+			require.NoError(t, f.Cluster.LoseReplicas(nodes[index].Address, replica.TransactionId))
+		}
+		require.Zero(t, f.convert(1).FailedCount)
+		f.freeReplicas()
+		f.requireIntact()
+	})
+}

@@ -25,10 +25,6 @@ import (
 )
 
 const (
-	// The conversions in progress have chunks of at most windowBytes, each counted as at least minWeightBytes. That is
-	// half of the memory that a volume has for copies, and every volume of a small cluster takes part in all of them.
-	windowBytes    = 64 << 20
-	minWeightBytes = windowBytes / 256
 	// failedCycleRetryDelay bounds the time until the next cycle of a scan that has left a chunk unconverted.
 	failedCycleRetryDelay = time.Hour
 	pollInterval          = 250 * time.Millisecond
@@ -114,7 +110,7 @@ func (m *Manager) startObject(
 	var conversions errgroup.Group
 	remainingBytes := int64(due.Size)
 	for _, chunk := range chunks {
-		weight := max(int64(chunk.Chunk.Size), minWeightBytes)
+		weight := computeWeight(chunk.Chunk.Size, len(m.config.GetVolumes().Volumes))
 		if err = cmp.Or(c.checkRules(), ctx.Err()); err == nil {
 			err = m.window.Acquire(ctx, weight)
 		}
