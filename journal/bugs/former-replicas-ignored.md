@@ -25,4 +25,7 @@ The drop needs k+2 verified fragments, the margin of 3 replicas. A scan that kee
 Apply cannot check this evidence any better than the leader, because a disk can fail after any check. The model therefore requires that over m losses follow the check before a drop frees a last copy;
 `DROP_TRUSTS_DAMAGE_REPORTS` violates that. Its first search showed that a copy which is staged before the check, and lost, is one of those losses.
 
+A drain does not move former replicas, and a removed volume erases its own. The removal of a live volume is therefore refused while any exist, and over m volumes are down or have damage marks.
+Refusing it whenever any exist would block it throughout a conversion of weeks. So one case remains: unreported damage to over m fragments, together with the loss or removal of all 3 former replicas.
+
 The tests in `test/stripes/former_replicas_test.go` fail without the fix.

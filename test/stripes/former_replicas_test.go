@@ -74,3 +74,24 @@ func TestStripeOnLostVolumesIsRebuiltFromAFormerReplica(t *testing.T) {
 		f.requireIntact()
 	})
 }
+
+func TestRemovalKeepsTheFormerReplicaOfAnUnreadableStripe(t *testing.T) {
+	runWithVolumes(t, 7, 7, func(t *testing.T, f *fixture) {
+		f.putPhotos(1)
+		drained := f.listFragmentNodes("photo-0")[0]
+		f.convert(1)
+		f.drainVolume(drained)
+		id, nodes := f.GetVolumeReport(drained).ID, f.listFragmentNodes("photo-0")[:4]
+		harness.KillNodes(nodes)
+		time.Sleep(5 * time.Second)
+		require.ErrorContains(t, f.Admin.RemoveVolume(t.Context(), id), "may hold the last copy")
+		f.requireContents()
+
+		for _, node := range nodes {
+			node.Start()
+		}
+		time.Sleep(5 * time.Second)
+		require.NoError(t, f.Admin.RemoveVolume(t.Context(), id))
+		f.requireContents()
+	}, disableRepair)
+}

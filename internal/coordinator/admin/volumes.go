@@ -109,7 +109,8 @@ func (s *Service) RemoveVolume(ctx context.Context, request *protocol.RemoveVolu
 			)
 		}
 		return protocol.VolumeState_VOLUME_REMOVED,
-			cmp.Or(s.checkRetentionEnded(volume.VolumeId), s.checkGraceEnded(request, unreachableIDs))
+			cmp.Or(s.checkRetentionEnded(volume.VolumeId), s.checkFormerReplicasAreSpare(volume.VolumeId),
+				s.checkGraceEnded(request, unreachableIDs))
 	})
 }
 
