@@ -58,6 +58,17 @@ A cursor that fails for 10 s moves to another gateway, in case only one lacks th
 - Balancing gave the failing gateway, now the least loaded, another cursor. A test showed it. Such a gateway now gets none from balancing.
 - Batches shrink after a timeout, but the next gateway would have started at 1,000 records again, and never have finished one. They start at 1 and double.
 
+## Measurements
+
+[The runs](runs/notifications.md) have every figure. At 25,000 puts per second, one gateway kept up, with a lag of 458 (436–576) ms at p99. The first trial had 1.5 s,
+because a gateway that started before its cluster asked for the cluster version only every 2 s.
+
+The coordinators' CPU time per put was 137 µs before, and 138 µs in a bucket without rules. Recording the events adds 19 µs for three coordinators together, and
+encoding and signing them 5 µs more. A dead consumer left the p99 of puts in the range without rules. A live one raised it from 69 (45–170) to 237 (177–270) ms. That consumer
+shared its process with the load generator, which may be the cause.
+
+A backlog drains at 44,000 events per second. Reading the next batch during a request would raise that, and was not tried.
+
 ## Not done
 
 One cursor sends one request at a time, so a cell delivers at most 1,000 events per round trip to a target. Records do not name the requester, which no

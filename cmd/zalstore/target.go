@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -114,7 +115,9 @@ func trimElements(texts []string) {
 	}
 }
 
-// readSigningSecret ignores a byte order mark and surrounding white space.
+var signingSecretPattern = regexp.MustCompile(signingSecretPrefix + `([^\s"]+)`)
+
+// readSigningSecret ignores the text around the file's one secret, so the saved output of 'target add' will do.
 func readSigningSecret(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
 	if err == nil {
@@ -123,11 +126,13 @@ func readSigningSecret(path string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--signing-secret-file: %w", err)
 	}
-	encoded, hasPrefix := strings.CutPrefix(strings.TrimSpace(string(content)), signingSecretPrefix)
-	secret, err := base64.StdEncoding.DecodeString(encoded)
-	if !hasPrefix || err != nil || len(secret) == 0 {
-		return nil, fmt.Errorf("%s does not hold %s followed by %d to %d bytes in Base64",
-			path, signingSecretPrefix, protocol.MinTargetSecretBytes, protocol.MaxTargetSecretBytes)
+	matches := signingSecretPattern.FindAllSubmatch(content, -1)
+	if len(matches) != 1 {
+		return nil, fmt.Errorf("%s has %d secrets that begin with %s, expected 1", path, len(matches), signingSecretPrefix)
+	}
+	secret, err := base64.StdEncoding.DecodeString(string(matches[0][1]))
+	if err != nil {
+		return nil, fmt.Errorf("the secret in %s is not Base64 after %s: %w", path, signingSecretPrefix, err)
 	}
 	return secret, nil
 }

@@ -15,6 +15,7 @@ and the misses. They describe the code at the time of each run.
 | [overload](overload.md) | excess load, floods and slow clients |
 | [videos-and-mirror](videos-and-mirror.md) | large transfers, listings and the mirror's lag |
 | [features](features.md) | versions, the feed, the mirror, public reads, tags and expiry, and their cost for other buckets |
+| [notifications](notifications.md) | their lag and their cost at 25,000 puts per second |
 | [hand-offs](hand-offs.md) | the CPU time of a get after direct writes, inline reads and the round window |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | gets and puts against the second release |
 | [cells](cells.md) | CPU time and throughput with 1 to 16 cells, and an idle gateway beside 3,008 volumes |
