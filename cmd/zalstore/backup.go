@@ -108,6 +108,10 @@ func formatBackupSummary(summary *backup.Summary) string {
 	if summary.Cell != nil {
 		owner = fmt.Sprintf("cell %d, %s,", *summary.Cell, owner)
 	}
-	return fmt.Sprintf("%s (%s) is verified: %s of %s as of %s, log index %d", summary.Path,
+	text := fmt.Sprintf("%s (%s) is verified: %s of %s as of %s, log index %d", summary.Path,
 		humanize.IBytes(uint64(summary.Size)), content, owner, console.FormatTime(summary.Created), summary.AppliedIndex)
+	for _, path := range summary.RolledBackPaths {
+		text += "\nA rollback has discarded the changes in an earlier backup, which is now " + path
+	}
+	return text
 }

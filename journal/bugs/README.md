@@ -150,7 +150,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 ## Restores and fences
 
-[backup-names-sort-by-clock](backup-names-sort-by-clock.md),
+[backup-names-sort-by-clock](backup-names-sort-by-clock.md), [rolled-back-backup-sorts-last](rolled-back-backup-sorts-last.md),
 [backup-waits-for-raise](backup-waits-for-raise.md), [commands-ignore-pin](commands-ignore-pin.md),
 [dismissal-lacks-lease](dismissal-lacks-lease.md), [new-disk-escapes-fence](new-disk-escapes-fence.md),
 [earlier-leader-undoes-fence](earlier-leader-undoes-fence.md), [failed-restore-blocks-witnesses](failed-restore-blocks-witnesses.md),

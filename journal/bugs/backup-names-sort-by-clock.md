@@ -10,6 +10,6 @@ delete the latest backup. A wrong clock had the same effect.
 | The index first | A restored cluster can continue at a lower index than the last backup of the one that it replaced. |
 | **The cluster ID, the index, and then the time** | One cluster's files sort as `RecordBackup` orders them. |
 
-After a rollback of all coordinators, a file of the abandoned history can have a higher index. `--keep` removes no such file until the log has passed it.
+After a rollback of all coordinators, a file of the abandoned history can have a higher index. That was [a further bug](rolled-back-backup-sorts-last.md).
 
 `backup.TestOverlappingBackupsSortByLogIndex` fails without the fix.

@@ -32,6 +32,8 @@ type Summary struct {
 	RejectedSources map[string]string `json:"rejected_sources,omitempty"`
 	// RemovedPaths are the older backups that CreateInDirectory has removed.
 	RemovedPaths []string `json:"removed_paths,omitempty"`
+	// RolledBackPaths are the new paths of the backups that CreateInDirectory has found to be from before a rollback.
+	RolledBackPaths []string `json:"rolled_back_paths,omitempty"`
 
 	mark *protocol.Mark
 }
