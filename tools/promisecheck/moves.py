@@ -3,7 +3,6 @@
 import json
 import random
 import re
-import signal
 import threading
 import time
 from collections import Counter
@@ -14,6 +13,8 @@ from .nodes import Process
 SLOT_COUNT = 4096
 MOVED_SLOT_COUNTS = (32, 512)
 MOVE_TIMEOUT_SECONDS = 600
+CANCELLATION_PROBABILITY = 0.2
+MAX_CANCELLATION_DELAY_SECONDS = 2
 BACKUP_FLAG = f"--backup-dir={BACKUP_DIRECTORY}"
 # No fault within the bounds may cause these errors of 'cell move'.
 WRONG_ERROR_PATTERN = r"copy differs from the source|the source has lost content"
@@ -30,7 +31,7 @@ class SlotMover:
         cell_count = len(cluster.cells)
         shares = [range(SLOT_COUNT * n // cell_count, SLOT_COUNT * (n + 1) // cell_count) for n in range(cell_count)]
         self.first_moves = list(enumerate(shares))[1:]
-        self.move_count = self.cancellation_count = 0
+        self.move_count = 0
 
     def take_step(self) -> None:
         if not self.has_added_cells.is_set():
@@ -53,7 +54,7 @@ class SlotMover:
         self.has_added_cells.set()
 
     def move_slots(self, destination: int, slots: range) -> None:
-        """Repeat the move until it succeeds, and cancel some of its interrupted runs."""
+        """Repeat the move until it succeeds, and try to cancel some of its runs."""
         cluster, command = self.cluster, self.command
         command.arguments = ["cell", "move", f"--slots={slots[0]}-{slots[-1]}", f"--to={destination}", "--yes"]
         command.arguments += [BACKUP_FLAG, *self.generator.choice([[], ["--rate=4MB/s"]])]
@@ -61,13 +62,14 @@ class SlotMover:
         while True:
             cluster.record_event(description)
             command.start_process()
+            if self.generator.random() < CANCELLATION_PROBABILITY:
+                time.sleep(self.generator.uniform(0, MAX_CANCELLATION_DELAY_SECONDS))
+                cluster.try_command("cell", "cancel")
             assert command.launcher
             exit_code = command.launcher.wait(MOVE_TIMEOUT_SECONDS)
             cluster.record_event(f"move-end exit={exit_code}")
             if exit_code == 0:
                 break
-            if exit_code == 128 + signal.SIGKILL and self.generator.random() < 0.5:
-                self.cancellation_count += cluster.try_command("cell", "cancel").returncode == 0
             if time.monotonic() > deadline:
                 raise RuntimeError(f"'{description}' has not succeeded within {MOVE_TIMEOUT_SECONDS} s; see move.log")
             time.sleep(1)
@@ -76,8 +78,9 @@ class SlotMover:
 
     def check_moves(self) -> None:
         """Check that the first moves have finished, that each slot has the expected owner, and that no copy remains."""
-        cluster = self.cluster
-        description = f"{self.move_count} moves, with {self.cancellation_count} cancellations, include the first ones"
+        cluster, output = self.cluster, (self.cluster.directory / "move.log").read_text()
+        cancellation_count = output.count("the move has been cancelled")
+        description = f"{self.move_count} moves, with {cancellation_count} cancellations, include the first ones"
         cluster.record_check(not self.first_moves, description)
         actual_slots = []
         for cell in json.loads(cluster.run_command("cell", "list", "--json"))["cells"]:
@@ -86,5 +89,5 @@ class SlotMover:
                     actual_slots += [(slot, cell["cell"], phase) for slot in range(int(first), int(last or first) + 1)]
         expected_slots = [(slot, owner, "owned") for slot, owner in enumerate(self.owners)]
         cluster.record_check(sorted(actual_slots) == expected_slots, "each slot has its expected owner and no copy")
-        errors = re.findall(WRONG_ERROR_PATTERN, (cluster.directory / "move.log").read_text())
+        errors = re.findall(WRONG_ERROR_PATTERN, output)
         cluster.record_check(not errors, f"errors of 'cell move' that no fault explains: {errors}")
