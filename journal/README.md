@@ -218,6 +218,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Ports for multi-process tests](test-ports.md)
 - [The duration of the product's tests](test-durations.md)
 - [The promise check on one machine](promise-check-on-one-machine.md)
+- [Checking the promises with cells, stripes, locks and notifications](promise-check-with-cells-and-stripes.md)
 - [Checking the promises across an upgrade and with damaged files](promise-check-with-damaged-files.md)
 - [Checking the promises with encryption, role secrets and one-round-trip gets](promise-check-with-encryption.md)
 - [Checking the promises with versions, expiry and the change feed](promise-check-with-versions-and-expiry.md)
