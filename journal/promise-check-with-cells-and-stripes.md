@@ -15,7 +15,17 @@ needs a hand-over that was really interrupted, which the source's `Unseal` shows
 
 ## Runs
 
-RUNS
+| Run | Product | `--seconds`; `--seed`; delay | Operations | Faults; at a step | Moves; interrupted hand-overs | Conversions | Longest outage | Result |
+|---|---|---|---|---|---|---|---|---|
+| 1 | f82a18ae | 300; 1; 200 ms | 45,302 | 95; 30 | 20; 4 | 531 | 9.2 s | passed; without locks and notifications |
+| 2 | 55c8f6fd | 540; 2; 80 ms | 92,002 | 171; 45 | 17; 5 | 991 | 14.5 s | passed; without locks and notifications |
+| 3 | 00544a76 | 420; 4; 120 ms | 9,510 | 9; 0 | 0; 0 | 0 | 10.5 s | **failed** before the first period |
+| 4 | c3ca2310 | 420; 4; 150 ms | 56,473 | 121; 41 | 21; 8 | 1,364 | 10.7 s | **failed** 2 checks |
+| 5 | 23f9d709 | 480; 6; 150 ms | 69,781 | 187; 48 | 20; 9 | 1,727 | 8.6 s | passed |
+| 6 | 59fc4a98 | 840; 8; 100 ms | 151,400 | 256; 72 | 29; 9 | 3,350 | 12.7 s | passed |
+
+An outage is a time without any acknowledged put, faults included. Together the runs had 144 kills, 139 pauses, 115 partitions, 150 power losses and
+152 settings of clocks, and 105 damaged, 18 old and 16 empty disks. Run 6 needed 3.8 GB.
 
 Run 3 ended at a lifecycle rule of the driver that lacked its filter. Run 4 had two errors of the driver:
 
@@ -50,7 +60,7 @@ Both were then shown on separate processes of the unchanged binary.
 | Bug | Observation | State |
 |---|---|---|
 | The last name in a backup directory was not the latest backup. | A file got its name before its checkpoint. One `backup --dir` was paused while a second ran, and then recorded a later checkpoint, which freed former replicas. After a restore of the last name, 10 of 10 objects needed `retained recover`. A paused follower alone did not suffice, because the command left it after 2 s. | Fixed in d1d2562b: names have the log index. |
-| `retained reinstate` dropped a lock that the restored metadata had. | Locked versions were converted after a backup, which was then restored. The reinstated versions kept their headers, but had neither the hold nor the retention. The release then needs the locked originals discarded. | LOCKSTATE |
+| `retained reinstate` dropped a lock that the restored metadata had. | Locked versions were converted after a backup, which was then restored. The reinstated versions kept their headers, but had neither the hold nor the retention. The release then needs the locked originals discarded. | Fixed in 54d2b2cf. The same steps then kept both. |
 
 ## Other attempts that held
 
