@@ -69,5 +69,7 @@ mechanisms meet. Neither of the random tests below found a fault.
 
 ## Not tried
 
-Network partitions, power loss, clocks that differ between cells, a revert with memory, full disks, the journal's limits of size and age, replacement of
+Network partitions, power loss, clocks that differ between cells, a revert with memory, replacement of
 all of a cell's coordinators, rotation of secrets, more than 5 cells, a rolling upgrade with an old gateway running, and the Go client other than through the gateway and the commands.
+
+Full disks and the journal's limits were [tested later](bugs/move-limits-misfire.md).
