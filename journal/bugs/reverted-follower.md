@@ -47,5 +47,5 @@ An independent test on real processes confirmed the fix with 6 witnesses, and re
 
 - A follower that returns to an earlier term can confirm that term's paused leader. Only a read of the witnesses in every round would notice.
 - With exactly 4 witnesses, two write quorums need not intersect, so a candidate can miss the position. That now
-  [needs two partitions](disjoint-witness-quorums.md).
+  [needs 2 witnesses that miss the commit](disjoint-witness-quorums.md).
 - A coordinator of 33daf671 makes neither check, and relays no position.

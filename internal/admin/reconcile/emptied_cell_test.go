@@ -77,3 +77,23 @@ func TestNewClientRefusesAnEmptiedFirstCellThatNoOtherCellReaches(t *testing.T) 
 		f.requireCurrentOrUnavailable(f.connectStore(0), key, expectedETag)
 	})
 }
+
+func TestClusterInPlaceOfTheFirstCellServesNothingAfterARestart(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title:   "A cluster in place of the first cell serves again after a restart",
+		Failure: "Head reported an acknowledged key as absent",
+	})
+	runWithCells(t, 2, func(t *testing.T, f *fixture) {
+		key, expectedETag := f.emptyFirstCell()
+		emptied, other := f.cluster.Cells[0], f.cluster.Cells[1]
+		other.KillNodes()
+		require.NoError(t, emptied.RestartNodes())
+		require.NoError(t, other.RestartNodes())
+		time.Sleep(time.Second)
+		other.KillNodes()
+
+		emptied.Coordinators[0].Kill()
+		emptied.Coordinators[0].Start()
+		f.requireCurrentOrUnavailable(f.connectStore(0), key, expectedETag)
+	})
+}

@@ -99,7 +99,7 @@ func requireNoLeader(t *testing.T, f *harness.Fixture, followers []*clustertest.
 // The write quorum of 4 witnesses is 2, so the candidate's quorum can lack the position of the leader's last entry.
 func TestFollowersElectNoLeaderThatLacksAFinalEntryBesideFourWitnesses(t *testing.T) {
 	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "A reverted follower can lose writes if two partitions split 4 witnesses", Failure: lostWriteFailure,
+		Title: "A reverted follower can lose writes that only 2 of 4 witnesses have recorded", Failure: lostWriteFailure,
 	})
 	harness.RunWithCluster(t, clustertest.Config{VolumeCount: 4}, func(t *testing.T, f *harness.Fixture) {
 		followers := commitAndRevertFollower(t, f, func(leaderName string) { blockLastTwoWitnesses(f, leaderName) })
