@@ -34,6 +34,7 @@ type Round struct {
 	started, done chan struct{}
 	clusterID     protocol.ClusterID
 	startTime     time.Time
+	limits        roundLimits
 	// result is nil if the round has failed.
 	result *roundResult
 	// calls and sharesReads have their final values when started is closed.
@@ -75,6 +76,7 @@ type roundQueue struct {
 	// lastResult is that of the last round to end, or nil if it failed. It is read without the mutex.
 	lastResult      atomic.Pointer[roundResult]
 	leaderlessCount atomic.Uint64
+	activeGetCount  atomic.Int64
 }
 
 // JoinRound returns a round whose requests are all sent after the call has begun. It returns nil if the coordinators
@@ -96,9 +98,10 @@ func (r *Router) joinRound(sharesWrites bool) *Round {
 		return nil
 	}
 	if q.next == nil {
+		limits := selectRoundLimits(r.rpcClient.CountCalls(), q.activeGetCount.Load())
 		q.next = &Round{
-			started: make(chan struct{}), done: make(chan struct{}),
-			lookupWrites: rpc.WriteGroup{HoldsRequests: true}, readWrites: rpc.WriteGroup{MaxDelay: maxReadDelay},
+			started: make(chan struct{}), done: make(chan struct{}), limits: limits,
+			lookupWrites: rpc.WriteGroup{HoldsRequests: true}, readWrites: rpc.WriteGroup{MaxDelay: limits.readDelay},
 		}
 		q.next.lookupWrites.AddMembers(1) // This is for startRound.
 	}
@@ -126,14 +129,14 @@ func (r *Router) joinRound(sharesWrites bool) *Round {
 
 // isHeldBack reports whether q.next waits for more lookups. It requires q.mutex.
 func (q *roundQueue) isHeldBack() bool {
-	return !q.isFailing && q.next.lookupCount < q.window.getTarget()
+	return !q.isFailing && q.next.lookupCount < max(q.window.getTarget(), q.next.limits.minLookupCount)
 }
 
 // getInterval returns the time from the start of q.last at which q.next is due. It requires q.mutex.
 func (q *roundQueue) getInterval() time.Duration {
 	switch {
 	case q.isHeldBack():
-		return maxRoundWindow
+		return q.next.limits.window
 	case q.last == nil || q.last.hasEnded:
 		return 0
 	default:
@@ -275,7 +278,7 @@ func (q *roundQueue) releaseLookups(round *Round, result *roundResult) {
 	q.pending = slices.Delete(q.pending, startIndex, endIndex)
 }
 
-// WaitForStart returns within maxRoundWindow, when the round has sent its requests. A lookup that is sent earlier often
+// WaitForStart returns within the round's window, when the round has sent its requests. A lookup that is sent earlier often
 // returns a row that precedes the round's commit index, and has to be repeated. round may be nil.
 func (round *Round) WaitForStart() {
 	if round != nil {

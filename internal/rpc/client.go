@@ -74,6 +74,11 @@ func (c *Client) GetPeer(address string) Peer {
 	return Peer{endpoint: value.(*endpoint)}
 }
 
+// CountCalls returns the number of calls that await a reply.
+func (c *Client) CountCalls() int64 {
+	return c.load.Load()
+}
+
 // Close fails all pending calls and waits for the client's goroutines.
 func (c *Client) Close() {
 	c.mutex.Lock()
