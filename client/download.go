@@ -7,7 +7,6 @@ import (
 	"github.com/zalvora/zalstore/client/internal/memory"
 	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/base/buffer"
-	"github.com/zalvora/zalstore/internal/base/task"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -125,9 +124,7 @@ func (d *download) readNext() (next segment, _ error) {
 		// A player closes its range at every seek, so no more is read ahead than has been sent.
 		d.readAheadDepth = min(max(2*d.readAheadDepth, 2), maxReadAheadDepth, d.returnedCount)
 	}
-	if d.returnedCount++; d.returnedCount == 2 {
-		task.Get(d.ctx).Detach()
-	}
+	d.returnedCount++
 	d.startReadAhead()
 	defer func() { d.lastReturnTime, d.lastReadTime = time.Now(), next.readTime }()
 	if len(d.readAhead) == 0 {

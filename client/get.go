@@ -8,7 +8,6 @@ import (
 	"github.com/zalvora/zalstore/client/internal/memory"
 	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/base/requesttrace"
-	"github.com/zalvora/zalstore/internal/base/task"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -134,7 +133,6 @@ func (c *Client) openObject(
 	defer groupMember.Leave()
 	for attemptCount := 0; ; attemptCount++ {
 		if attemptCount > 0 {
-			task.Get(ctx).Detach()
 			groupMember.Leave()
 			request.AcceptsUnconfirmed = round != nil && attemptCount == 1 && round.HasSucceeded()
 			response, err = cell.lookUp(ctx, request)
@@ -163,7 +161,6 @@ func (c *Client) openObject(
 
 func confirmLookup(ctx context.Context, round *routing.Round, response *protocol.LookupResponse) bool {
 	if round != nil && !round.HasEnded() {
-		task.Get(ctx).Detach() // The round's replies may follow on the connection that runs the task.
 		defer requesttrace.End(ctx, requesttrace.Lookup)
 	}
 	return round.Confirm(ctx, response)

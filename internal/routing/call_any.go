@@ -10,7 +10,6 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
-	"github.com/zalvora/zalstore/internal/base/task"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/internal/rpc/retry"
@@ -102,7 +101,7 @@ func callReader[Request, Response rpc.Message](
 			IsPermanent: func(err error) bool { return errors.Is(err, errLaggingMember) },
 		}
 		if member.IsInGroup() {
-			call.GetSendTime, call.Task = round.getSendTime, task.Get(ctx)
+			call.GetSendTime = round.getSendTime
 		}
 		members.pendingReadCounts[firstIndex].Add(1)
 		reply, err := call.Run(ctx, hedger)

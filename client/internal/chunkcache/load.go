@@ -5,7 +5,6 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
-	"github.com/zalvora/zalstore/internal/base/task"
 )
 
 // sharedLoad is a load for which other misses wait.
@@ -29,9 +28,6 @@ func (c *Cache) GetOrLoad(
 	own := &sharedLoad{done: make(chan struct{})}
 	if value, isLoading := c.loads.LoadOrStore(newKey(segment), own); isLoading {
 		earlier := value.(*sharedLoad)
-		if segment.Start == 0 {
-			task.Get(ctx).Detach()
-		}
 		select {
 		case <-earlier.done:
 		case <-ctx.Done():

@@ -14,7 +14,6 @@ import (
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/base/chunkcipher"
-	"github.com/zalvora/zalstore/internal/base/task"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -143,9 +142,6 @@ func (r *Reader) readReplicas(
 		ExtendsTimeout: func(elapsed time.Duration) bool { return r.extendsTimeout(history, &progress, elapsed) },
 		PausedTime:     &pausedTime,
 		PostponesHedge: func(elapsed time.Duration) bool { return history.postponesHedge(&progress, startTime, elapsed) },
-	}
-	if blocks.GroupMember != nil { // Only the first read runs in the caller's task.
-		call.Task = task.Get(ctx)
 	}
 	reply, err := call.Run(ctx, &r.hedger)
 	r.recordRead(&progress, startTime, pausedTime, err == nil)

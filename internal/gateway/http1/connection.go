@@ -39,7 +39,6 @@ type connection struct {
 	limiter io.LimitedReader
 	reader  *bufio.Reader
 	output  output
-	runner  taskRunner
 	// Whoever clears isIdle decides whether the connection serves another request or is closed by a shutdown.
 	isIdle     atomic.Bool
 	isStopping atomic.Bool
@@ -80,8 +79,9 @@ func (c *connection) serveRequests(acceptContext, ctx context.Context) {
 		}
 	})()
 	defer func() {
-		c.logPanic(recover())
-		c.runner.task.Close()
+		if value := recover(); value != nil && value != any(http.ErrAbortHandler) {
+			c.server.Logger.Error("handler panicked", "value", value, "stack", string(debug.Stack()))
+		}
 	}()
 
 	for timeout := c.server.HeaderTimeout; c.waitForRequest(timeout); timeout = c.server.IdleTimeout {
@@ -92,12 +92,6 @@ func (c *connection) serveRequests(acceptContext, ctx context.Context) {
 		if !c.serveRequest(ctx) {
 			return
 		}
-	}
-}
-
-func (c *connection) logPanic(value any) {
-	if value != nil && value != any(http.ErrAbortHandler) {
-		c.server.Logger.Error("handler panicked", "value", value, "stack", string(debug.Stack()))
 	}
 }
 
@@ -112,6 +106,7 @@ func getTransport(socket net.Conn) net.Conn {
 // serveRequest reports whether the connection can serve another request.
 func (c *connection) serveRequest(ctx context.Context) bool {
 	exchange := acquireExchange()
+	defer exchange.release()
 	request, err := c.readRequest(&exchange.plainRequest)
 	if refusal, ok := errors.AsType[*requestError](err); ok {
 		c.server.sendRefusal(c.socket, refusal)
@@ -119,26 +114,15 @@ func (c *connection) serveRequest(ctx context.Context) bool {
 	if err != nil {
 		return false
 	}
-	var isReusable bool
-	if runsTasks && request.Method == http.MethodGet && request.Body == http.NoBody && request.URL.RawQuery == "" {
-		isReusable = c.serveInTask(ctx, exchange, request)
-	} else {
-		isReusable = c.serveExchange(ctx, exchange, request)
-	}
-	if !isReusable {
-		closeGracefully(c.socket)
-	}
-	return isReusable
-}
-
-// serveExchange releases exchange, and reports whether the connection can serve another request.
-func (c *connection) serveExchange(ctx context.Context, exchange *exchange, request *http.Request) bool {
-	defer exchange.release()
 	*request = *request.WithContext(ctx) // Overwriting keeps the copy off the heap.
 	exchange.response.begin(c, request)
 	c.server.Handler.ServeHTTP(&exchange.response, request)
 	c.slot.endProtection()
-	return exchange.response.finish()
+	isReusable := exchange.response.finish()
+	if !isReusable {
+		closeGracefully(c.socket)
+	}
+	return isReusable
 }
 
 // waitForRequest reports whether the first byte of a request has arrived.

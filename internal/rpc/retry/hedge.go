@@ -8,7 +8,6 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
-	"github.com/zalvora/zalstore/internal/base/task"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -97,8 +96,6 @@ type HedgedCall[Response any] struct {
 	// GetSendTime, if not nil, is for a first attempt that is held back briefly. It returns the time of its release, or
 	// the present time until then. Latencies and hedge delays count from that.
 	GetSendTime func() time.Time
-	// Task, if not nil, is the caller, which continues on the goroutine that receives a reply.
-	Task *task.Task
 	// Start calls a target, with the contract of rpc.Method.Start.
 	Start func(targetIndex int, callback func(Response, *buffer.Buffer, error)) rpc.Call
 	// Verify runs on the caller's goroutine. It returns nil to accept a reply, or the reason to try another target.
@@ -120,7 +117,7 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 		return elapsed
 	}
 	isEarly := firstDelay < delay
-	waiter := hedger.waiters.getForTask(c.Task, len(c.Targets), firstDelay)
+	waiter := hedger.waiters.Get(len(c.Targets), firstDelay)
 	defer hedger.waiters.Release(waiter)
 	attempts := newAttemptSet(c.Targets, c.Affinity, waiter.attempts)
 	defer attempts.cancelPending()
@@ -141,7 +138,6 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 				hedger.recordSuccess(latency)
 				return reply, nil
 			}
-			c.Task.Detach()
 			reply.Payload.Release()
 			attempts.recordFailure(reply.TargetIndex, err, c.IsPermanent != nil && c.IsPermanent(err))
 			c.startAttempt(attempts, attempts.findUncalled(), waiter)
@@ -149,14 +145,14 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 			return Reply[Response]{}, async.GetContextError(ctx)
 		case isEarly:
 			isEarly = false
-			waiter.resetTicker(delay - firstDelay)
+			waiter.ticker.Reset(delay - firstDelay)
 			index := attempts.findUncalled()
 			if len(waiter.Replies) == 0 && index >= 0 && hedger.eagerBudget.TryRetry() {
 				hedger.hedgeCount.Add(1)
 				c.startAttempt(attempts, index, waiter)
 			}
 		default:
-			waiter.resetTicker(delay)
+			waiter.ticker.Reset(delay)
 			elapsed := getElapsed()
 			if err := c.checkTimeouts(attempts, elapsed); err != nil {
 				return Reply[Response]{}, appendError(attempts.joinFailures(), err)
