@@ -2,8 +2,8 @@ package routing
 
 import "time"
 
-// The requests of a saturated process wait for its CPUs anyway, so its rounds can wait longer than the roundWindow at no
-// cost. That matters with several cells, each of which gets only a part of the lookups (journal/round-window.md).
+// The requests of a saturated process wait for its CPUs anyway, so its rounds can wait longer than the roundWindow at
+// no cost. That matters with several cells, each of which gets only a part of the lookups (journal/round-window.md).
 const (
 	// A process has a backlog from minBacklogCallCount calls in progress, of any kind and to any cell.
 	minBacklogCallCount = 192

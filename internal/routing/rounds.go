@@ -278,7 +278,7 @@ func (q *roundQueue) releaseLookups(round *Round, result *roundResult) {
 	q.pending = slices.Delete(q.pending, startIndex, endIndex)
 }
 
-// WaitForStart returns within the round's window, when the round has sent its requests. A lookup that is sent earlier often
+// WaitForStart returns within its window, when the round has sent its requests. A lookup that is sent earlier often
 // returns a row that precedes the round's commit index, and has to be repeated. round may be nil.
 func (round *Round) WaitForStart() {
 	if round != nil {
