@@ -65,7 +65,7 @@ because a gateway that started before its cluster asked for the cluster version 
 
 The coordinators' CPU time per put was 137 µs before, and 138 µs in a bucket without rules. Recording the events adds 19 µs for three coordinators together, and
 encoding and signing them 5 µs more. A dead consumer left the p99 of puts in the range without rules. A live one raised it from 69 (45–170) to 237 (177–270) ms. That consumer
-shared its process with the load generator, which may be the cause.
+shared its process with the load generator, which may be the cause. Runs with separate processes on 3 busy cores were too noisy to tell, so that is open.
 
 A backlog drains at 44,000 events per second. Reading the next batch during a request would raise that, and was not tried.
 

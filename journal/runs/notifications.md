@@ -19,3 +19,14 @@ contended: its virtual CPUs waited for about half as long as they ran.
 
 The lag had a p50 of 207, 73 and 52 ms, a p99 of 436, 458 and 576 ms, and a maximum of 466, 525 and 617 ms. It includes the first assignment of the cursor.
 The revived consumer received 44,354, 42,514 and 45,143 events per second. An event took 155 bytes of the feed.
+
+## The load in its own process
+
+The benchmark now runs the load as `zalstore bench`, to tell whether the consumer's garbage collections caused the higher p99. That was run only at 2,000 puts per second, for 8 s,
+with all nodes on 3 cores and the disk of a busy machine. The runs vary too much to answer the question, and those with a dead consumer were slower than those without rules.
+
+| Case | Put p50, ms | Put p99, ms | Lag p99, ms |
+|---|---|---|---|
+| No rules | 23; 24; 25 | 127; 60; 63 | |
+| A live consumer | 30; 369; 31 | 199; 647; 67 | 900; 906; 322 |
+| A dead consumer | 31; 52; 31 | 307; 627; 87 | |
