@@ -8,6 +8,7 @@ func newCellCommand() *cobra.Command {
 	command.AddCommand(
 		newCellAddCommand(cluster),
 		newCellCancelCommand(cluster),
+		newCellDetachCommand(cluster),
 		newCellDropCommand(cluster),
 		newCellListCommand(cluster),
 		newCellMoveCommand(cluster),

@@ -67,7 +67,7 @@ type coordinator struct {
 	lastLeaderTerm atomic.Uint64
 	// volumeClusterID is a cluster ID that some volume's heartbeat named, or 0.
 	volumeClusterID atomic.Uint64
-	announcements   peercells.Announcements
+	announcements   *peercells.Announcements
 	// completionCheckCount is the number of completions whose chunk rows are being read.
 	completionCheckCount atomic.Int64
 	// unreadyReason is nil while the coordinator is ready.
@@ -106,7 +106,7 @@ func runComponents(ctx context.Context, config Config) (err error) {
 		liveness: liveness.NewTracker(config.Logger, config.VolumeLostTimeout),
 	}
 	defer c.client.Close()
-	c.config.checkIsListedCell = c.checkIsListedCell
+	c.loadAnnouncements()
 	c.unreadyReason.Store(new("the coordinator is starting"))
 	if err := c.openStore(); err != nil {
 		return fmt.Errorf("open metadata: %w", err)
@@ -226,6 +226,7 @@ func (c *coordinator) serve(ctx context.Context, listener net.Listener) error {
 	c.goroutines.Go(func() { c.liveness.Run(componentContext) })
 	c.goroutines.Go(func() { c.lease.Run(componentContext) })
 	c.goroutines.Go(func() { c.cellLease.Run(componentContext) })
+	c.goroutines.Go(func() { c.announcements.Run(componentContext) })
 	c.goroutines.Go(func() { c.marks.Run(componentContext) })
 	c.goroutines.Go(func() { c.repairCounter.Run(componentContext) })
 	c.goroutines.Go(func() { c.stateChecker.Run(componentContext) })

@@ -2,7 +2,9 @@ package coordinator
 
 import (
 	"cmp"
+	"slices"
 
+	"github.com/zalvora/zalstore/internal/coordinator/peercells"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -12,6 +14,17 @@ func (c *coordinator) getEarlierClusterID() protocol.ClusterID {
 		c.config.ConfiguredClusterID)
 }
 
-func (c *coordinator) checkIsListedCell() error {
-	return c.announcements.CheckIsListedCell(c.node.GetClusterID(), c.store.GetCellState)
+// loadAnnouncements precedes openNode, which must not form a cluster that a stored announcement contradicts.
+func (c *coordinator) loadAnnouncements() {
+	c.announcements = peercells.LoadAnnouncements(peercells.AnnouncementsConfig{
+		FS: c.config.FS, DataDirectory: c.config.DataDirectory, Client: c.client, Logger: c.config.Logger,
+		GetClusterID: func() protocol.ClusterID { return c.node.GetClusterID() },
+		GetCellState: func() *protocol.CellState { return c.store.GetCellState() },
+		ListOtherMembers: func() []string {
+			return slices.DeleteFunc(c.getGroupView().CoordinatorAddresses, func(address string) bool {
+				return address == c.config.AdvertiseAddress
+			})
+		},
+	})
+	c.config.checkIsListedCell = c.announcements.CheckIsListedCell
 }

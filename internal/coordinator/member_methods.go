@@ -21,6 +21,7 @@ func (c *coordinator) registerMemberMethods() {
 		})
 	handleFromMemory(c.server, protocol.MethodHeartbeat, c.recordHeartbeat)
 	handleFromMemory(c.server, protocol.MethodAnnounceCell, c.announcements.RecordAnnouncement)
+	handleFromMemory(c.server, protocol.MethodClearAnnouncement, c.announcements.ClearAnnouncement)
 	handleFromMemory(c.server, protocol.MethodGetLease, c.lease.ServeReport)
 	handleFromMemory(c.server, protocol.MethodGetActivity, c.getActivity)
 	handleFromMemory(c.server, protocol.MethodGetVersionReport, c.oldCallers.getVersionReport)

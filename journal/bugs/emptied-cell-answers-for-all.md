@@ -20,6 +20,9 @@ That left the client with the file from `init`, which has neither. Three more pa
   as beside a volume of an earlier one. A cluster without a cell list that has formed anyway refuses clients.
 - Coordinators whose manifest has `cluster_id` form no cluster.
 
+The announcement was at first kept in memory, so a restart during the other cells' outage let the cluster serve again. Independent testing found that. A coordinator now stores one that contradicts it, and
+relays it to the other members. It uses a file, because the cluster may not have formed or may have version 2. A stray announcement therefore lasts until `cell detach`.
+
 An explicit command for the formation would need no announcement, but every installation script of the earlier releases would stop working.
 
 ## Test

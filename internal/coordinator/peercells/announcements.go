@@ -3,7 +3,6 @@ package peercells
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
@@ -31,33 +30,4 @@ func (p *Peers) RunAnnouncements(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// Announcements holds what other cells have announced to a coordinator since its start. The zero value is empty.
-type Announcements struct {
-	latest atomic.Pointer[protocol.CellRecord]
-}
-
-// RecordAnnouncement serves protocol.MethodAnnounceCell.
-func (a *Announcements) RecordAnnouncement(_ context.Context, record *protocol.CellRecord) (*protocol.Empty, error) {
-	a.latest.Store(record)
-	return &protocol.Empty{}, nil
-}
-
-// GetClusterID returns the cluster that another cell expects at this coordinator's address, or 0.
-func (a *Announcements) GetClusterID() protocol.ClusterID {
-	return a.latest.Load().GetClusterId()
-}
-
-// CheckIsListedCell returns an error if a cell is expected at this coordinator's address, but its cluster ownID is
-// another one and has no cell list. That cluster would answer for all slots.
-func (a *Announcements) CheckIsListedCell(ownID protocol.ClusterID, getCellState func() *protocol.CellState) error {
-	record := a.latest.Load()
-	if record == nil || record.ClusterId == ownID || getCellState().HasCellList() {
-		return nil
-	}
-	return protocol.Errorf(protocol.Code_UNAVAILABLE,
-		"cluster %016x has no cell list, but another cell or a volume expects cell %d (cluster %016x) at its addresses: "+
-			"restore that cell's latest backup, or declare it lost and restart these coordinators",
-		ownID, record.Cell, record.ClusterId)
 }
