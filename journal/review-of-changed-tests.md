@@ -1,4 +1,4 @@
-# Review of the tests that changed after dc80f07, 33daf671 and ac98e300
+# Review of the tests that changed after dc80f07, 33daf671, ac98e300 and 6261bab9
 
 A test that is itself wrong must be replaced with one as strict, and someone other than its author must check that. This review covers
 every removed line in the tests, scripts and checks of dc80f07, and the later tests that were renamed or removed. "Mutation" means that
@@ -177,3 +177,56 @@ files and method tables found no field number, enumeration value or method ID th
 | `cluster.json` and the settings of `dev` have new fields | 33daf671 ignores unknown fields, and the ports of one cell are the same. |
 | `Report.commit_bound`, `WitnessWriteResult.position` | A coordinator of 33daf671 sends neither, which disables only the new check of a candidate's log. |
 | `ReadWitnesses` | 33daf671 does not serve it, so a newer client's gets wait for an election until one coordinator is upgraded. The documented order upgrades the coordinators first, and rolls them back last. |
+
+## After 6261bab9
+
+The verdicts come from reading every changed or removed line of the tests, the history checker, the models and `.ci/run`. No test had to be restored.
+
+| test | change | verdict |
+|---|---|---|
+| `TestEmptiedFirstCellDoesNotAnswerForTheOthers` | Blocks the other cells' announcements, without which no cluster would form. | As strict. The client's own check is still the only defence. |
+| Three expected failures in `reconcile/known_bugs_test.go` | Each became a passing test and a narrower expected failure. | Stricter. The cases are in `cell_lease_test.go`, `early_backup_test.go` and `emptied_cell_test.go`. |
+| `TestMoveFinishesWhileOneVersionedKeyIsWritten`, `TestLostVolumesDoNotRuleOutRollbackToBeforeTheMove`, `TestChunkWithIntactFormerReplicasIsNotLost`, `TestConversionAvoidsAVolumeWhoseFragmentsFailVerification` | Expect no failure. | Stricter, with the same loads and limits. |
+| `TestFollowersElectNoLeaderThatLacksAFinalEntryBesideFourWitnesses` | Shares its steps with two passing tests. | The same faults and assertion. |
+| `TestReadsSurviveParityCountVolumesAndNoMore` | Frees the former replicas first. | As strict. Otherwise they would hide a failure to decode. |
+| `TestRepairServesTheLowestMarginFirst` | A restart of the leader gives the 3 volumes one downtime. | The same assertion. The order is defined only among fragments that are due together. |
+| `TestPlanMoves` | Keeps the leaders apart for 1 s longer. | As strict. The delay only creates the unfinished move that it examines. |
+| `TestFragmentNeedsOnlyItsSourceBlocks` | Removed with `SelectSourceBlocks`. | No code encodes from a part of a chunk any more. |
+| `TestOnlyOlderBackupsOfTheSameCellAndClusterAreRemoved` | Has the new names. | The same 7 cases. |
+| The S3 tests of unsupported subresources, headers and absent configurations | Omit those that are now implemented. | As strict. `NoSuchTagSet` moved to `bucket_attributes_test.go`, and other subresources and headers take the free rows. |
+| `mixedCluster.restoreBackup` | Waits until the volumes have opened their stores. | The same assertions. |
+| `history.CheckEndState` | Counts fragments, and requires that no former replica is left. | The same without stripes. |
+| `history.checkFeed` | Allows gaps in the sequences if slots move. | Only `historycheck -moves-slots` sets that, and it could not run before. |
+| `spec/stripes` | The drop is two steps, and a copy can read a former replica. | Every earlier bound, goal and counterexample remains. |
+| `.ci/run` | Runs the models and the file damage in the background. | The same steps and seed count, and it waits for their exit status. |
+| `BenchmarkStripes` | Has puts beside the conversion, and does not count chunks that precede its timer. | Stricter, so its rates are not comparable with earlier ones. |
+
+### Promises after 6261bab9
+
+One promise became weaker. While a cell is down, another one whose coordinators all restart or pause for 5 s now waits for a third cell or for the operator. [The cell lease](cell-lease.md)
+shows that the alternative is a stale answer. Three statements were stronger than the product, and are corrected:
+
+- That limit named only a restart. A pause of 7 s had the same effect on real processes.
+- "Two partitions" are not needed to split 4 witnesses. With a delay of 150 ms to 2 of them in place of the first partition, the followers elected a leader without the write.
+- The list of cases in which two cells answer for one key lacked `cell resume` and the emptied first cell.
+
+| row without a possible fix | verdict |
+|---|---|
+| A running cell that is declared lost | Sound. With 2 cells, a partition and the other's outage look the same, and the latter must not stop a cell. |
+| A client without an ID | Sound for a file without IDs. A client with a `deployment_id` could refuse every cluster without one, but also its own if that runs without a manifest. |
+| An emptied first cell, and a forced backup from before `cell add` | Sound only until the first announcement. A restart forgot that, which had a fix, and [now has one](bugs/emptied-cell-answers-for-all.md). |
+| 4 witnesses | Sound for changes of buckets, which need only 1 volume. For puts and deletes, it rests on the cost of [a quorum by entry](bugs/disjoint-witness-quorums.md), and not on a proof. |
+
+### Cluster version 2 after 6261bab9
+
+No change affects a row, a stored format, or the meaning of a message to 33daf671 below version 3.
+
+| change | why version 2 is unaffected |
+|---|---|
+| `deleteVersion` aborts the key's transactions after the removal, instead of before | An abort writes no row that the removal reads, and only a lock can refuse the removal. |
+| A dismissal and a restore suspend removals, and raise the sequencer's epoch | The first needs a bucket with a lock. The second checks the version. |
+| Feeds have cursors | Without notification rules there are none, and no ID is allocated. |
+| `Request.origin`, and the two new actions | Clients set the first only at version 3. `AllActions` falls back to those of version 2. |
+| New fields of commands | A leader of 33daf671 refused locks in 4 kinds of command, bucket tags, a public access block and notifications from this release's command line and gateway. |
+| The wait for a third witness, the cell lease and announcements | The first changes no message. The others send nothing without a cell list. |
+| The names in a backup directory | 33daf671 has no such directory, and verified a file from this release. |
