@@ -155,6 +155,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Admission control in the client](client-admission.md)
 - [Admission, slow clients and shares](admission-and-slow-clients.md)
 - [Queues that the limiter did not see](hidden-queues.md)
+- [The order of work in a gateway that is short of CPU](gateway-scheduling.md)
 - [Bounds on what one caller costs a gateway](gateway-bounds.md)
 - [Slow S3 clients and the gateway's sockets](slow-s3-clients.md)
 - [Buffer memory of uploads and downloads](client-memory.md)

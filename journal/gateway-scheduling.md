@@ -20,7 +20,7 @@ request's memory after a wait. The machine has no counters for cache misses, so 
 The common cause is the order of work. The kernel reports ready sockets first in, first out, and the runtime has no priorities. A volume's reply
 therefore waits behind thousands of new requests, and all of those start before one ends. Each of a get's steps then finds its memory evicted.
 
-## Options
+### Options
 
 4 KB with 12% puts, a gateway on one core of a busy machine, five alternating runs of 2 to 2.5 s. Each includes opening its connections.
 
@@ -37,7 +37,27 @@ A limit per poll does not: a process with an idle core polls within microseconds
 **A wrong measurement.** A closed loop with a warmup counts the requests that start after it, and divides by the time until the last one ends. With 0.35 s of
 latency in a run of 2 s, that alone understates the rate by 15%. `BenchmarkBacklog` has no warmup.
 
-## Overload and fairness
+### Result
+
+`BenchmarkBacklog` compared the same binary with and without the queue. **Only the busy machine shows a gain.**
+
+| Machine | Queue | Operations/s with 85 in flight | With 4,000 | CPU per operation with 4,000, µs |
+|---|---|---|---|---|
+| busy, alternating | without | 7,610; 12,830; 7,292; 8,254 | 9,017; 10,111; 7,466; 9,647 | 110; 98; 132; 102 |
+| | with | 6,120; 9,998; 9,618; 11,672 | 10,065; 11,581; 10,249; 9,986 | 97; 86; 97; 99 |
+| otherwise idle | without | 12,231; 14,254; 14,824 | 11,759; 11,745; 10,663 | 85; 85; 93 |
+| | with | no result; 12,999; 12,236 | no result; 10,988; 9,071 | no result; 91; 108 |
+
+The second comparison was flawed: by the order of the jobs, the runs with the queue started earlier, beside two other clusters. Their ratios of 85% and 74% are no better
+than the 96%, 82% and 72% without it. A machine with an uncontended cache may have less to gain.
+
+The run without a result printed no figure and no failure, and probably reached its timeout of 60 s. Its output was not kept, and the cause is unknown. It did not recur in
+5 runs of that benchmark, 15 further closed loops, or 40,000 random bursts against the queue and the poller.
+
+With the queue, timers and the limiter are no longer among the increases in the profile. What remains is paid once per connection: in runs of 2 s, closing took 3.8% more of the
+CPU time, accepting 3.5% and the growth of stacks 1.9%. Nothing was tried against those.
+
+### Overload and fairness
 
 The limiter does not see this queue, which was the defect in [hidden-queues.md](hidden-queues.md).
 
@@ -50,3 +70,33 @@ The limiter does not see this queue, which was the defect in [hidden-queues.md](
 The bypass lasts while more requests arrive than the queue had served, and at most 15 s at a time. At 16,000 offered requests per second, two runs each
 served 6,130 and 6,612 without the queue, and 6,036 and 6,689 with it. **The cost is at the start of an overload:** over its first 6 s, the get p99 was
 2.2 and 2.4 s instead of 1.7 and 1.5.
+
+## Gets waited for puts
+
+With photos at 80% of a closed loop's rate, the get p99 exceeded 25 ms without any fault. The gateways were at 76 to 91% of their core, and the busiest volume at about 25%, the
+leader at 32% and the generator at 0.8 of its 16 cores. A gateway ran no garbage collection in 6 s of photos or 12 s of 4 KB.
+
+Puts are 12% of the requests and, by estimate, 40% of a gateway's CPU time. A get needs at least three polls of the network, and each waited until all hashing, encryption and
+sending that was runnable had ended, or for 10 ms. `runtime.Gosched` does not help, because the runtime runs the yielded goroutine again before it polls.
+
+Each row has six runs of `BenchmarkFailover` with a paused leader, on an otherwise idle machine. Latencies are in ms.
+
+| Series | Variant | Get p99 before the fault | Put p99 before it | Slowest get |
+|---|---|---|---|---|
+| 1 | unchanged | 32; 22; 26; 27; 51; 27 | 71; 55; 59; 63; 105; 61 | 139; 114; 70; 42; 65; 85 |
+| 1 | Every hash waits for a shared poll after 128 KB. | 32; 44; 26; 17; 22; 38 | 71; 92; 64; 53; 60; 89 | 81; 98; 120; 86; 112; 114 |
+| 1 | So do encryption and large writes. | 42; 28; 16; 50; 29; 29 | 92; 78; 51; 117; 70; 84 | 115; 99; 79; 81; 51; 129 |
+| 1 | So does the decryption of large gets. | 34; 33; 38; 30; 21; 49 | 82; 85; 77; 78; 59; 109 | 137; 155; 73; 86; 72; 91 |
+| 2 | unchanged, and without the queue above | 35; 60; 22; 28; 26; 48 | 85; 119; 50; 53; 61; 93 | 104; 90; 176; 104; 109; 97 |
+| 2 | One computation of a put runs per poll (chosen). | 14; 14; 12; 15; 13; 14 | 70; 57; 54; 74; 59; 77 | 58; 71; 49; 57; 45; 66 |
+
+**The first design gained nothing.** All computations shared one poll, so each ran a slice between two polls. That is processor sharing, and a get still waited for as many slices
+as there were puts. A FIFO lock around the poll makes it a priority. The writers of connections no longer yield either, because a read request can be queued behind their payload.
+
+A computation runs freely for a quarter of its last wait, so gets cannot starve puts. Only the gateway's process enables this: a Go client does not reorder its program's goroutines.
+
+**The cost** is about 6% of a closed loop's rate, which was 4,283 (3,892–4,750) against 4,573 (4,267–4,891). The offered load was lower by as much, at an equal 84% of the gateways' core.
+Gateways with several cores were not measured.
+
+What remains is the queueing of puts among themselves. Their p99 is 48 to 112 ms at this load, and one put over 100 ms in 0.1 s extends the recovery.
+[The runs](runs/failover.md#third-series) have the whole table.

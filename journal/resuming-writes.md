@@ -49,4 +49,4 @@ Those runs probably had such a dip: the first use of a page of a new virtual mac
 | no limit for a lack of CPU | 5,965; 6,830 |
 | that limit with a target of 5 ms instead of 50, to keep fewer requests active | 6,476; 7,298 |
 
-Neither differs by more than the noise, so the limit is unchanged, and this remains a known issue.
+Neither differs by more than the noise, so the limit is unchanged. [A queue before parsing](gateway-scheduling.md) was added later.

@@ -93,6 +93,66 @@ then the other two run at 90%. *Return* covers the 10 s after it.
 
 The run with latencies of 3 s had the highest rate of its size. Its backlog lasted into the return, as [that of a gateway near its capacity](../resuming-writes.md#refusals-at-80-load) does; it was not profiled.
 
+## Third series
+
+15b95b69, with [the gateway's order of work](../gateway-scheduling.md), on a virtual machine with 32 cores. Three clusters ran at a time on 10 or 11 cores each, so the rates are
+lower than in the second series. A cell lists the three runs in order. No request failed in these 78 runs. *Open loop* means 80% of the highest rate within the p99 limits,
+which was 68 to 93% of a closed loop's. The last two rows have neither the queue nor the priority of gets.
+
+| objects | fault | coordinators | closed loop, ops/s | offered ops/s | gateway CPU before, % | get p99 before | slowest get | get p99.9 | get recovery | put p99 before | slowest put | put p99.9 | put recovery |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 4 KB | leader killed | 3 | 23,093; 23,818; 26,008 | 18,474; 19,054; 20,806 | 87; 88; 90 | 21; 7; 8 | 29; 30; 25 | 26; 25; 21 | 0; 100; 0 | 42; 16; 17 | 89; 70; 81 | 85; 69; 79 | 0; 0; 0 |
+| 4 KB | leader killed | 5 | 20,569; 22,210; 24,725 | 16,455; 17,768; 19,780 | 86; 90; 90 | 14; 12; 12 | 26; 29; 29 | 23; 23; 24 | 0; 0; 100 | 29; 23; 22 | 91; 81; 79 | 81; 79; 76 | 0; 0; 0 |
+| 4 KB | leader paused | 3 | 22,286; 23,766; 25,432 | 17,829; 19,013; 20,345 | 86; 91; 90 | 14; 9; 8 | 41; 34; 53 | 37; 30; 43 | 700; 700; 600 | 25; 19; 17 | 547; 543; 566 | 546; 542; 561 | 700; 600; 700 |
+| 4 KB | leader paused | 5 | 20,486; 22,715; 22,387 | 16,389; 18,172; 17,909 | 83; 88; 88 | 14; 8; 7 | 46; 43; 71 | 42; 38; 37 | 800; 600; 600 | 28; 18; 18 | 556; 557; 547 | 554; 554; 543 | 800; 700; 700 |
+| 4 KB | volume killed | 3 | 22,893; 24,903; 26,027 | 18,315; 19,922; 20,822 | 88; 90; 90 | 9; 16; 12 | 20; 23; 25 | 16; 14; 13 | 0; 0; 0 | 20; 27; 23 | 91; 101; 96 | 88; 100; 95 | 0; 0; 0 |
+| 4 KB | volume killed | 5 | 21,256; 22,539; 24,024 | 17,005; 18,031; 19,219 | 84; 86; 86 | 13; 11; 11 | 64; 27; 60 | 17; 17; 21 | 0; 0; 0 | 25; 24; 24 | 119; 107; 112 | 116; 103; 110 | 100; 0; 0 |
+| 4 KB | volume paused | 3 | 21,702; 25,453; 23,799 | 17,362; 20,362; 19,039 | 88; 92; 86 | 10; 9; 7 | 51; 23; 28 | 34; 15; 13 | 1,100; 0; 0 | 19; 18; 16 | 208; 213; 212 | 205; 213; 210 | 200; 200; 200 |
+| 4 KB | volume paused | 5 | 21,715; 20,799; 22,351 | 17,372; 16,639; 17,881 | 88; 88; 87 | 12; 9; 12 | 26; 23; 16 | 14; 19; 13 | 0; 0; 0 | 23; 20; 22 | 213; 221; 210 | 211; 220; 208 | 200; 200; 200 |
+| photos | leader killed | 3 | 4,016; 4,379; 4,184 | 3,212; 3,503; 3,347 | 82; 80; 74 | 16; 13; 11 | 32; 32; 21 | 29; 28; 19 | 1,500; 100; 0 | 75; 54; 48 | 108; 108; 108 | 108; 108; 108 | 0; 0; 0 |
+| photos | leader killed | 5 | 4,056; 4,290; 4,539 | 3,245; 3,432; 3,631 | 86; 80; 84 | 21; 13; 14 | 39; 42; 41 | 25; 30; 30 | 1,200; 100; 300 | 108; 49; 53 | 180; 115; 136 | 180; 104; 115 | 1,200; 300; 0 |
+| photos | leader paused | 3 | 4,362; 4,146; 4,750 | 3,490; 3,317; 3,800 | 84; 78; 84 | 14; 12; 13 | 58; 49; 45 | 45; 42; 40 | 700; 800; 700 | 70; 54; 59 | 565; 580; 617 | 565; 580; 617 | 1,000; 1,500; 700 |
+| photos | leader paused | 5 | 3,892; 4,289; 4,277 | 3,113; 3,431; 3,421 | 82; 88; 84 | 14; 15; 14 | 71; 57; 66 | 69; 48; 56 | 700; 700; 700 | 57; 74; 77 | 619; 623; 612 | 619; 623; 612 | 800; 1,000; 800 |
+| photos | volume killed | 3 | 4,424; 4,006; 4,614 | 3,539; 3,204; 3,691 | 83; 76; 85 | 13; 11; 14 | 42; 30; 40 | 27; 27; 21 | 1,100; 200; 0 | 66; 51; 62 | 194; 123; 145 | 194; 123; 145 | 2,000; 200; 100 |
+| photos | volume killed | 5 | 4,171; 4,626; 4,601 | 3,336; 3,701; 3,680 | 78; 82; 88 | 12; 14; 18 | 38; 39; 37 | 23; 19; 24 | 0; 0; 0 | 54; 67; 86 | 104; 175; 306 | 104; 142; 197 | 0; 1,600; 100 |
+| photos | volume paused | 3 | 4,198; 4,349; 4,327 | 3,359; 3,479; 3,462 | 78; 80; 82 | 15; 13; 12 | 31; 30; 22 | 22; 24; 17 | 0; 0; 0 | 61; 82; 67 | 240; 214; 230 | 240; 214; 230 | 600; 200; 200 |
+| photos | volume paused | 5 | 4,362; 4,364; 4,429 | 3,490; 3,491; 3,543 | 86; 82; 82 | 15; 13; 12 | 38; 27; 27 | 26; 23; 24 | 600; 0; 0 | 112; 71; 61 | 286; 208; 261 | 286; 208; 261 | 600; 200; 200 |
+| photos, open loop | leader killed | 3 | 4,258; 3,986; 4,556 | 2,853; 2,955; 3,052 | 69; 74; 72 | 11; 11; 10 | 118; 23; 23 | 26; 19; 17 | 0; 0; 0 | 48; 47; 38 | 343; 102; 95 | 80; 102; 95 | 0; 300; 0 |
+| photos, open loop | leader killed | 5 | 4,417; 4,352; 4,146 | 2,813; 2,916; 2,778 | 74; 76; 70 | 11; 10; 9 | 131; 19; 50 | 31; 15; 20 | 600; 0; 0 | 66; 61; 45 | 399; 82; 104 | 116; 82; 92 | 0; 0; 0 |
+| photos, open loop | leader paused | 3 | 4,186; 4,066; 4,786 | 3,104; 3,015; 3,206 | 76; 77; 74 | 13; 11; 10 | 158; 38; 50 | 72; 36; 41 | 4,000; 500; 600 | 52; 59; 48 | 575; 589; 575 | 575; 589; 575 | 4,000; 700; 700 |
+| photos, open loop | leader paused | 5 | 3,886; 3,837; 3,929 | 2,881; 2,704; 2,379 | 74; 68; 64 | 11; 10; 11 | 47; 35; 25 | 41; 33; 24 | 600; 500; 0 | 53; 44; 43 | 619; 551; 550 | 619; 551; 550 | 600; 500; 600 |
+| photos, open loop | volume killed | 3 | 3,981; 3,803; 4,335 | 2,806; 2,820; 3,056 | 73; 72; 75 | 10; 9; 12 | 27; 30; 25 | 17; 22; 21 | 0; 0; 0 | 47; 44; 56 | 100; 143; 127 | 83; 143; 127 | 0; 800; 100 |
+| photos, open loop | volume killed | 5 | 4,700; 4,043; 4,250 | 2,571; 2,849; 2,995 | 70; 68; 72 | 9; 8; 10 | 19; 23; 25 | 14; 17; 15 | 0; 0; 0 | 52; 37; 55 | 103; 134; 121 | 94; 134; 121 | 0; 100; 0 |
+| photos, open loop | volume paused | 3 | 4,236; 4,673; 4,390 | 2,838; 3,293; 3,255 | 72; 74; 80 | 12; 11; 16 | 21; 22; 23 | 19; 18; 18 | 0; 0; 0 | 55; 58; 73 | 227; 207; 209 | 227; 207; 209 | 200; 200; 200 |
+| photos, open loop | volume paused | 5 | 4,071; 4,425; 4,914 | 2,727; 3,119; 2,828 | 72; 72; 70 | 11; 13; 12 | 31; 23; 27 | 20; 18; 15 | 0; 0; 0 | 51; 55; 40 | 216; 189; 208 | 216; 189; 208 | 200; 200; 200 |
+| photos, without both changes | leader paused | 3 | 4,704; 4,682; 4,891 | 3,764; 3,746; 3,913 | 86; 84; 84 | 35; 22; 26 | 104; 176; 109 | 83; 121; 100 | 4,000; 2,300; 2,400 | 85; 50; 61 | 573; 610; 613 | 573; 610; 613 | 800; 1,000; 1,000 |
+| photos, without both changes | leader paused | 5 | 4,267; 4,463; 4,434 | 3,413; 3,570; 3,547 | 88; 82; 82 | 60; 28; 48 | 90; 104; 97 | 70; 94; 92 | 900; 1,300; 1,500 | 119; 53; 93 | 585; 584; 608 | 585; 584; 608 | 700; 800; 800 |
+
+| runs of 24 that met the goals | slowest requests | recovery |
+|---|---|---|
+| 4 KB | 24 | 23 |
+| photos | 21 | 17 |
+| photos, open loop | 21 | 21 |
+
+With photos at the higher load, all three misses of a maximum are puts after a volume's fault. Those of the open loop are three runs that ran at the same time; the cause is unknown.
+
+### Zones, by phase
+
+The full series of zones was not repeated. These six runs had the queue and the first, ineffective priority of gets. A follower's zone was cut off, with two clusters at a time on 16 cores each.
+No request failed. The last three columns list, for each second, the second highest of its ten get p99s.
+
+| objects | ops/s | slowest get; put | return: get p99; put p99 | CPU of a gateway; the leader in its first 5 s, % | last 3 s of the outage | first 5 s of the return | with the third gateway |
+|---|---|---|---|---|---|---|---|
+| 4 KB | 14,059 | 139; 1,309 | 26; 53 | 94; 44 | 12, 13, 35 | 22, 11, 27, 12, 16 | 11, 43, 10, 28, 15 |
+| 4 KB | 14,258 | 90; 1,291 | 17; 46 | 92; 43 | 12, 15, 16 | 10, 9, 8, 12, 11 | 10, 36, 17, 13, 17 |
+| 4 KB | 13,378 | 102; 1,277 | 15; 45 | 93; 42 | 14, 22, 36 | 13, 11, 16, 16, 12 | 9, 12, 18, 26, 12 |
+| photos | 2,557 | 318; 1,350 | 42; 104 | 93; 32 | 40, 37, 35 | 46, 36, 71, 50, 25 | 23, 16, 19, 17, 18 |
+| photos | 2,263 | 294; 1,335 | 18; 66 | 81; 28 | 17, 23, 26 | 29, 19, 26, 19, 25 | 23, 13, 15, 15, 16 |
+| photos | 2,195 | 224; 1,468 | 18; 65 | 79; 31 | 22, 26, 17 | 27, 14, 16, 22, 16 | 24, 18, 14, 14, 16 |
+
+The first 5 s of the return resemble the end of the outage, so the latency is mostly that of two gateways with the load of three. The peaks of 26 to 43 ms with 4 KB after the third gateway's
+return are not explained.
+
 ## Earlier single runs on the same kind of machine
 
 Each had the machine to itself. 8f16d671 ran on untouched memory, and 23844d2f on touched memory.
