@@ -22,16 +22,17 @@ Someone who had written none of the code after 6261bab9 read it, and ran these c
 | 3 moves of all slots, while 10 keys get puts, markers, tags and removals of their oldest, newest and other versions, and are converted to stripes. A leader and a volume are killed in each move. | No request failed. All 2,195 versions had their order and content, also after a restore of the owner. `fsck --deep` found nothing. |
 | 3 of a cell's 6 volumes die under 3+2 stripes with former replicas. | Whole and ranged gets were right. A backup kept those replicas, a move succeeded, and after a repair onto empty disks the next backup freed them. |
 | A gateway with 1 core has 3,000 connections: 300 with half a request line, 300 with 20 pipelined requests, and the rest in a closed loop. It then gets SIGTERM. | 117,183 responses, none truncated or later than 0.2 s. Another access key's puts and gets of 3 MiB took at most 0.22 s per pair. It stopped in 4.7 s. |
+| Under that load, the gateway is paused 4 times for over 1.2 s, each time just after 29 puts were sent. Their senders close the connections, and overwrite the keys. | No abandoned put undid a later one. None of 482,632 responses was truncated, and a stop just after a fifth pause took 0.3 s. |
 
 ## Only read
 
-- The queue before parsing delays a request before its position is taken, so the close of an abandoned write can only arrive earlier relative to R23's check. No run reached its bypass.
+- The bypass of the queue before parsing has no metric, so the runs above do not show that the pauses began one.
 - The product's pools use the maximum of GOMAXPROCS. Only that queue follows the current value, on purpose.
 - The larger round window changes when a round starts, but a lookup still joins only a round that has not sent its requests.
 - A wrong fragment from a source cannot commit, because the verifier decodes the stripe and compares every byte.
 
 ## Not explained
 
-`TestBackupsOfEarlierReleasesServeAfterTheRaise/version_0` failed once, while its suite shared 3 cores with the runs above. Its message was not kept. It passed in 11 further runs on those cores, 3 or 4 at a time.
+`TestBackupsOfEarlierReleasesServeAfterTheRaise/version_0` failed once, while its suite shared 3 cores with the runs above. Its message was not kept. It passed in 11 further runs on those cores, 3 or 4 at a time, and the suite passed by itself.
 
 `stat` of a key in a cell that is down or unconfirmed can take over 30 s to fail, where a get takes 3.6 s.
