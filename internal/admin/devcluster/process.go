@@ -32,8 +32,7 @@ func StartProcess(argv []string, logFile string, variables ...string) (*Process,
 	command := exec.Command(argv[0], argv[1:]...)
 	command.Env = append(GetCleanEnvironment(), variables...)
 	command.Stdout, command.Stderr = output, output
-	command.SysProcAttr = newProcessAttributes()
-	if err := command.Start(); err != nil {
+	if err := startCommand(command); err != nil {
 		return nil, fmt.Errorf("start %s: %w", strings.Join(argv, " "), err)
 	}
 	process := &Process{command: command, exited: make(chan struct{})}
