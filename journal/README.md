@@ -76,6 +76,8 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Prototypes for cheaper gets](get-prototypes.md)
 - [Grouped writes for a round's lookups and reads](grouped-writes.md)
 - [The rest of a get's time](rest-of-a-get.md)
+- [Running a get to completion (rejected)](run-to-completion.md)
+- [Timer slack for the runtime's monitor thread](timer-slack.md)
 - [Videos, ranges, listings and the other reads](other-reads.md)
 
 ## Consensus, witnesses and failover

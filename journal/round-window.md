@@ -45,3 +45,27 @@ three times, for its round's start, its lookup and its read.
 
 Of a photo's 626 µs in a saturated profile, the payload took 350: the cipher 115, the gateway's send 95 and receive 65, and the volume's `splice` 75. The
 coordinators took 64, the small writes and reads of gateway and volume about 70, and their schedulers 26.
+
+## Rounds of a saturated gateway
+
+With 4 cells, gets reached [61% of linear growth](runs/cells.md#throughput). Four independent clusters on the same cores, `tools/measure-cells control 4 8`, reach only 69 to 76% of four times one
+cluster's rate, because the machine's cores slow each other down. The rest was batching. A probe gathers only one cell's share of a gateway's lookups, and the target is half of that.
+
+| one gateway with 512 gets in flight, on 4 busy cores | lookups per round |
+|---|---|
+| 1 cell | 38 |
+| 4 cells | 11 to 12, too few to [share their reads](grouped-writes.md) |
+| with the whole probe as the target | 10, because missed targets reset it |
+| with a window of 8 ms, probes of 256 and a read delay of 4 ms | 29 |
+| with half of the cell's active gets as the target, and those delays (chosen) | 34 to 39 |
+
+The last rule applies only while the process has 192 calls in progress and the cell 16 gets, so other loads wait no longer than before. On an idle machine with 32 cores, alternated:
+
+| 4 cells | gets/s | µs per get | of which volumes |
+|---|---|---|---|
+| before | 128,570; 144,879; 153,223 | 170; 159; 148 | 42; 40; 36 |
+| after | 150,120; 141,055; 157,210 | 145; 149; 142 | 32; 32; 32 |
+| 4 independent clusters, after | 180,742; 167,345; 177,122 | 112; 121; 116 | 23; 25; 24 |
+
+That is 83 to 89% of the control. One cell served 59,216; 64,728; 64,149 before and 54,592; 44,980; 62,705 after, for 89; 82; 82 and 91; 114; 78 µs. What remains is that a gateway writes to four times as
+many coordinators and volumes.
