@@ -38,3 +38,22 @@ The virtual disks differ. Disk A wrote 45 GB at 2.3 GB/s without slowing down. D
   compaction yielded, to 11,963 copies and 89 MB.
 
 No code was changed for the tail. **The goal is not shown:** the runs that met the limits wrote 15% of what their disk can, and none ran at 70% of a sustained limit.
+
+## At 70% of the measured write rate
+
+`tools/measure-sustained-load` first wrote with 4 direct writers for 24 s. It then ran the mix for 120 s with 9% deletes, at the rate whose replicas are 70% of the last 8 s. **All three
+runs were overloads, and missed both limits.** No answer was wrong.
+
+| MB/s written in the calibration | offered; served per second | failed | p99 of puts; gets, ms | p50; p99 of the write probe | p50; p99 of the read probe | cores withheld by the host |
+|---|---|---|---|---|---|---|
+| 2,441; 2,303; 1,923 | 9,347; 7,840 | 150,421 | 16,056; 627 | 28; 196 | 13; 93 | 29% |
+| 1,691; 1,763; 1,742 | 8,468; 7,377 | 112,143 | 7,438; 67 | 34; 184 | 15; 95 | 18% |
+| 1,695; 1,649; 1,644 | 7,991; 7,007 | 108,687 | 8,651; 64 | 38; 185 | 20; 95 | 22% |
+
+- **The method was wrong.** The gets ask for 2.2 times the bytes that the puts write, and the calibration had no reads. Closed loops of the mix without the volumes' caches reached only 4,700 to 7,400
+  requests per second on that machine. The tool now calibrates with readers and writers in the mix's ratio, and has not run on an idle machine since.
+- The plain probes alone exceeded both limits, so these runs say nothing about the store's share.
+- Nearly all failures were `SlowDown` for puts and deletes. 70 puts got `ServiceUnavailable` in the second run, and a few timed out in the first. Gets failed only there, 892 times.
+- Admitted puts took up to 29 s. The cause of that queue was not examined, and the counts of the background work were not recorded.
+
+The goal is still **not shown.**

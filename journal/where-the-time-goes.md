@@ -198,8 +198,17 @@ One caller and **one run** of 0.4 s per cell, on that machine and a tmpfs. The c
 - HTTPS and aws-chunked add at most 12%. A single stream is close to MD5's 250 ms for 150 MB, and a signed payload is hashed by the client before it is sent.
 - The cells in parentheses include 80 MiB of buffers that the benchmark allocated for every upload, which it no longer does.
 - The command line pays about 40 ms for its start and its TLS handshakes with 6 nodes.
-- **The last two figures for 150 MB are unexplained.** The volumes took twice the CPU time for the same bytes, and those cells ran last, so the tmpfs may have reached memory that the virtual machine had never touched.
-  On a disk and 5 busy cores, the Go client took 500 ms and S3 493. On a tmpfs there, they took 505 and 518 against 438 and 387, and the Go client mostly waited for its 4 chunks in flight. Nothing was changed.
+- **The last two figures for 150 MB are not the interfaces'.** The volumes took twice the CPU time for the same bytes, and those cells ran last. The same order ran three times in one new virtual machine, with
+  2 uploads per cell, and only the first was slow:
+
+  | ms per upload (ms of server CPU time) | first run | second | third |
+  |---|---|---|---|
+  | S3, unsigned | 373 (1,300) | 437 (1,625) | 406 (1,685) |
+  | Go client | 549 (1,810) | 363 (940) | 338 (895) |
+  | `zalstore put` | 673 (2,070) | 462 (955) | 456 (1,010) |
+
+  The host withheld cores in the later two. The likely cause is that the tmpfs reached memory which the virtual machine had never touched; no profile confirms that. On 4 busy cores of an
+  older machine, the Go client took 545 to 643 ms in either order, and S3 566 and 798. Nothing was changed.
 
 ## After group commit and grouped reads
 
