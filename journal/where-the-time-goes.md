@@ -207,8 +207,8 @@ One caller and **one run** of 0.4 s per cell, on that machine and a tmpfs. The c
   | Go client | 549 (1,810) | 363 (940) | 338 (895) |
   | `zalstore put` | 673 (2,070) | 462 (955) | 456 (1,010) |
 
-  The host withheld cores in the later two. The likely cause is that the tmpfs reached memory which the virtual machine had never touched; no profile confirms that. On 4 busy cores of an
-  older machine, the Go client took 545 to 643 ms in either order, and S3 566 and 798. Nothing was changed.
+  The host withheld cores in the later two. The likely cause is that the tmpfs reached memory which the virtual machine had never touched; no profile confirms that. On 4 busy cores of
+  another machine, the Go client took 545 to 643 ms in either order, and S3 566 and 798. Nothing was changed.
 
 ## After group commit and grouped reads
 
