@@ -180,7 +180,7 @@ files and method tables found no field number, enumeration value or method ID th
 
 ## After 6261bab9
 
-The verdicts come from reading every changed or removed line of the tests, the history checker, the models and `.ci/run`. No test had to be restored.
+The verdicts come from reading every changed or removed line of the tests, the history checker, the models and `.ci/run`, up to 68988163. No test had to be restored.
 
 | test | change | verdict |
 |---|---|---|
