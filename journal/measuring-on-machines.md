@@ -58,3 +58,21 @@ it, so the script now waits until it can bind the port. That has not run on sepa
 
 **Unexplained.** Single calls of `Apply` took 110 to 310 ms to commit, mostly in a coordinator's first minute and later about
 once a minute in the group. The first use of a new memtable's memory is the suspect.
+
+## Several cells
+
+**Questions.** These need separate machines, because cells on one machine share its cores and disk:
+
+1. Does the throughput of origin reads of 1 KB grow with 1, 2 and 4 cells, to at least 85% of linear?
+2. Does one namespace sustain 410,000 operations per second for 5 minutes without an error, while one cell's leader is killed?
+3. Do slot moves, conversions and the loss of a zone leave a valid history across real links and power losses?
+
+**The manifest.** `cell add` writes cluster IDs to its manifest, and coordinators with an ID form no new cluster. `form-cells` therefore
+gives it a copy, so that one configuration serves repeated wipes. Gateways keep the original and discover the other cells.
+
+**Selecting the leader to kill.** Each coordinator checks whether it leads 1 s before the kill. With a check at the kill itself, a machine with a
+late clock could find that it has just become the successor, and the run would lose two of three voters.
+
+**A history without conversions passes.** In the first rehearsal, 6 volumes in 3 zones allowed no stripe, and `historycheck` passed.
+`cell-history` now checks the shape first, and fails unless it has seen a stripe. With 9 volumes per cell it passed with 36,541 operations,
+6 moves, up to 275 stripes and one zone killed for 15 s. That was one run on loopback addresses, and answers none of the questions.

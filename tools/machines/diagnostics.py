@@ -85,8 +85,9 @@ def record_samples(machine: Machine, interval: int) -> None:
         sample |= summarize_metrics(previous_metrics, metrics, counters.time - previous_counters.time)
         previous_counters, previous_metrics = counters, metrics
         rounded = {name: round(value, 2) for name, value in sample.items() if round(value, 2)}
+        labels = {"time": end_time, "role": machine.role, "cell": machine.cell}
         with open(machine.output_directory / "samples.jsonl", "a") as samples:
-            print(json.dumps({"time": end_time, "role": machine.role} | rounded, separators=(",", ":")), file=samples)
+            print(json.dumps(labels | rounded, separators=(",", ":")), file=samples)
 
 
 def record_profile(machine: Machine, name: str, seconds: int) -> None:

@@ -29,10 +29,10 @@ class Scenario:
     name: str
     start_time: float
 
-    def get_remaining_seconds(self, second: int) -> float:
+    def get_remaining_seconds(self, second: float) -> float:
         return max(0, self.start_time + second * self.machine.layout.fault_time_scale - time.time())
 
-    def sleep_until(self, second: int) -> None:
+    def sleep_until(self, second: float) -> None:
         time.sleep(self.get_remaining_seconds(second))
 
     def record_event(self, message: str) -> None:
@@ -42,8 +42,15 @@ class Scenario:
 
 def start_scenario(machine: Machine, name: str) -> Scenario:
     """Make the first coordinator the leader, and agree on a start time with all other machines."""
+    if machine.layout.cell_count != 1:
+        raise MeasurementError(f"cell_count is {machine.layout.cell_count}, expected 1 for this scenario")
     if (machine.role, machine.index) == ("coordinator", 0):
         machine.run_zalstore("coordinator", "transfer-leadership", machine.address)
+    return join_scenario(machine, name)
+
+
+def join_scenario(machine: Machine, name: str) -> Scenario:
+    """Agree on a start time with all other machines."""
     machine_count = sum(len(hosts) for hosts in machine.layout.hosts.values())
     return Scenario(machine, name, load.agree_on_start_time(machine, name, machine_count))
 

@@ -100,7 +100,8 @@ def check_replicas(machine: Machine, name: str) -> None:
     if machine.role != "gateway":
         return
     other_buckets = [entry["bucket"] for entry in list_entries(machine) if entry["bucket"] != BENCH_BUCKET]
-    scopes = [f"--orphans-in={host}" for host in machine.layout.hosts["volume"]]
+    domains = [f"zone-{zone}" for zone in range(machine.layout.zone_count)] or machine.layout.hosts["volume"]
+    scopes = [f"--orphans-in={domain}" for domain in domains]
     scopes += [f"--prefix={prefix}" for prefix in BENCH_PREFIXES + other_buckets]
     share = scopes[machine.index :: len(machine.layout.hosts["gateway"])]
     run_with_log(machine, machine.build_command("fsck", "--deep", "--json", *share), f"{name}.fsck.log", f"{name}.fsck.json.gz")

@@ -76,7 +76,10 @@ def build_node_command(machine: Machine, node_index: int) -> list[str]:
     flags = ["--listen", f"{listen_host}:{port}", "--metrics-listen", f"{listen_host}:{port + 1}"]
     if machine.role != "gateway":
         flags += ["--advertise", f"{machine.host}:{port}", "--data-dir", f"{machine.data_directory}/nodes/{node_index}"]
-    return machine.build_command(machine.subcommand, *flags, *machine.layout.node_flags.get(machine.role, []))
+    if machine.zone is not None:
+        flags += ["--failure-domain", f"zone-{machine.zone}"]
+    flags += machine.layout.node_flags.get(machine.role, [])
+    return machine.build_command(machine.subcommand, *flags, cell=machine.cell)
 
 
 def start_nodes(machine: Machine, wipe: bool) -> None:
@@ -108,17 +111,23 @@ def is_first_node_ready(machine: Machine) -> bool:
 
 
 def wait_until_ready(machine: Machine) -> None:
-    """Wait until this machine's first node is ready and every volume of the layout is writable."""
+    """Wait until this machine's first node is ready and every volume of its cell is writable."""
     if machine.role == "non-voting":
         return
-    volume_count = len(machine.layout.hosts["volume"]) * machine.layout.volumes_per_machine
+    wait_until(lambda: is_first_node_ready(machine), "the first node is ready")
+    wait_until_cell_writable(machine, machine.cell)
+
+
+def wait_until_cell_writable(machine: Machine, cell: int) -> None:
+    hosts = machine.layout.list_cell_hosts("volume", cell)
+    volume_count = len(hosts) * machine.layout.volumes_per_machine
 
     def are_volumes_writable() -> bool:
-        status = json.loads(machine.run_zalstore("status", "--json", "--wait", f"{TIMEOUT_SECONDS}s"))
-        return sum(volume["state"] == "writable" for volume in status["volumes"]) >= volume_count
+        status = json.loads(machine.run_zalstore("status", "--json", "--wait", f"{TIMEOUT_SECONDS}s", cell=cell))
+        addresses = [volume["address"] for volume in status["volumes"] if volume["state"] == "writable"]
+        return sum(address.rpartition(":")[0] in hosts for address in addresses) >= volume_count
 
-    wait_until(lambda: is_first_node_ready(machine), "the first node is ready")
-    wait_until(are_volumes_writable, f"{volume_count} volumes are writable")
+    wait_until(are_volumes_writable, f"{volume_count} volumes of cell {cell} are writable")
 
 
 def add_non_voting(machine: Machine) -> None:

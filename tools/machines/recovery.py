@@ -73,7 +73,7 @@ def run_failover(machine: Machine, name: str, bench_flags: list[str]) -> None:
         hold_outage(scenario, "the leader", LEADER_KILL_SECOND, FAILOVER_END_SECOND)
 
 
-def hold_outage(scenario: Scenario, description: str, start_second: int, end_second: int) -> None:
+def hold_outage(scenario: Scenario, description: str, start_second: float, end_second: float) -> None:
     scenario.sleep_until(start_second)
     nodes.stop_nodes(scenario.machine)
     scenario.record_event(f"killed {description}")
