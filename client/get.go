@@ -126,8 +126,10 @@ func (c *Client) openObject(
 	ctx context.Context, cell *cellClient, request *protocol.LookupRequest, options GetOptions,
 ) (*Object, error) {
 	c.prepareLookup(request)
-	cell.router.AddActiveGets(1)
-	defer cell.router.AddActiveGets(-1)
+	if c.hasSeveralCells() { // A sole cell's rounds are large enough, and longer ones lower its rate.
+		cell.router.AddActiveGets(1)
+		defer cell.router.AddActiveGets(-1)
+	}
 	response, round, err := cell.lookUpInRound(ctx, request)
 	groupMember := round.GetReadMember()
 	defer groupMember.Leave()
