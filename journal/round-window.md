@@ -59,7 +59,7 @@ cluster's rate, because the machine's cores slow each other down. The rest was b
 | with a window of 8 ms, probes of 256 and a read delay of 4 ms | 29 |
 | with half of the cell's active gets as the target, and those delays (chosen) | 34 to 39 |
 
-The last rule applies only while the process has 192 calls in progress and the cell 16 gets, so other loads wait no longer than before. On an idle machine with 32 cores, alternated:
+The last rule applies only with several cells, and while the process has 192 calls in progress and the cell 16 gets, so other loads wait no longer than before. On an idle machine with 32 cores, alternated:
 
 | 4 cells | gets/s | µs per get | of which volumes |
 |---|---|---|---|
@@ -67,5 +67,16 @@ The last rule applies only while the process has 192 calls in progress and the c
 | after | 150,120; 141,055; 157,210 | 145; 149; 142 | 32; 32; 32 |
 | 4 independent clusters, after | 180,742; 167,345; 177,122 | 112; 121; 116 | 23; 25; 24 |
 
-That is 83 to 89% of the control. One cell served 59,216; 64,728; 64,149 before and 54,592; 44,980; 62,705 after, for 89; 82; 82 and 91; 114; 78 µs. What remains is that a gateway writes to four times as
-many coordinators and volumes.
+That is 83 to 89% of the control. A second series, with the [timer slack](timer-slack.md), gave 92 to 102%:
+
+| gets/s | without the rule | with it |
+|---|---|---|
+| 1 cell | 65,769; 60,895; 56,106 | 67,951; 56,406; 49,766 |
+| 2 cells | | 97,362; 112,344; 97,285 |
+| 4 cells | 152,259; 153,062; 137,688 | 171,545; 173,457; 153,338 |
+| 4 independent clusters | | 170,556; 170,614; 167,113 |
+
+**Wrong guess: that the rule would help one cell too.** In the first series, one cell had served 59,216; 64,728; 64,149 without it and 54,592; 44,980; 62,705 with it. So 5 of 6 pairs were slower, and a sole cell
+no longer uses the rule. The controls ran with it, and may be a few percent too low.
+
+A get on 4 cells still costs 125 to 142 µs against 117 to 123 in the control, because a gateway writes to four times as many coordinators and volumes.

@@ -41,6 +41,8 @@ A shared-nothing event loop per core would end that too. Processes with one proc
 
 The pairs save 19%, 6% and -6% of the CPU time, and lose 11 to 26% of the rate.
 
+A smaller variant made the reader yield after a large payload, so that the get decrypts it on the same core. Photos took 652; 691; 662 µs instead of 669; 694; 668, and it was not kept.
+
 ## Decision
 
 Removed. The gain is below the 5% that a tuning has to earn, and the design has a high price. Any step that blocks, such as the write to a slow client, stops all replies of one volume's
