@@ -57,9 +57,25 @@ They rank the latencies, and say little about the rates.
 
 The window is now 8 MiB for up to 12 volumes, and grows with their number to 64 MiB at 96. The volumes' pacer did not help here, because it divides a rate that was set far above the disk's.
 
+On an idle host, with 2,000 photos and the same load, that change alone gave:
+
+| | 64 MiB, 186c3d65 | 8 MiB, 2e37adef | Goal |
+|---|---|---|---|
+| Conversions per second | 1,087; 1,246; 1,052 | 683; 646; 667 | 2,000 |
+| Get p99, ms | 92; 29; 38 | 10.5; 15.1; 9.7 | 25 |
+| Put p99, ms | 199; 142; 167 | 39; 48; 48 | 100 |
+| Allocated space factor, after the puts' keys were deleted | | 1.435; 1.434; 1.435 | 1.6 |
+| CPU time per get of replicas, µs | 730; 681; 709 | 812; 702; 754 | |
+| The same of stripes | | 1,974; 1,861; 1,785 | |
+| The same with 3 volumes killed | | 1,968; 1,685; 1,727 | |
+| Reconstructions per second | | 4,346; 3,089; 4,520 | |
+
+**It meets both limits on latency, and costs 39% of the rate.** The overloaded runs had suggested that it cost little, which was wrong. The large window nearly reaches the roofline, but breaks both limits in every run.
+The goal of 2,000 is missed with either. There is room for a window between the two, or for one that follows the volumes' pacer; neither was run on an idle host.
+
 ## A get
 
-Nothing was changed. At 600 gets/s on a busy machine, a get of a stripe took 0.9 to 1.2 ms on the volumes against 0.3, and 1.1 to 1.2 ms on the gateway against 0.8. The profile is flat:
+Nothing was changed for stripes. The ratio to a replicated get is 2.4 to 2.7 in the last runs. At 600 gets/s on a busy machine, a get of a stripe took 0.9 to 1.2 ms on the volumes against 0.3, and 1.1 to 1.2 ms on the gateway against 0.8. The profile is flat:
 each of the 8 calls wakes an idle process, and takes its own system calls. Decoding and checksums take under 4% of all CPU time.
 
 | Option | Estimate from the profile | Why not |
