@@ -61,6 +61,25 @@ machine. The put p99 was **967**, 37 and 39 ms, and the first run's stall is une
 A first move of one slot took 1.0 to 3.2 s. Its election held the destination's puts for 0.51 to 0.59 s in 11 runs, and for 1.02 s in one. The leader had stepped down and waited for
 an election timeout like a follower. It now campaigns at once, as after a transfer of leadership.
 
+### The change of leader, and photos again
+
+b246f351 ran alternately with a variant that waits for the election timeout, on the same kind of machine. The variant's copy is the same code. Each run moved one slot, and then 3,000 photos on the disk or 6,000 in `/dev/shm`:
+
+    TMPDIR=/dev/shm go test ./test/benchmarks -run '^$' -bench Move/photos -benchtime 1x -moved-photos 6000
+
+| Storage | Leader | First move, ms | Its longest put, ms | Photos, MB/s | Put p99, ms | Longest put, ms |
+|---|---|---|---|---|---|---|
+| Disk | waits | 1,023; 1,009; 1,099 | 514; 533; 606 | 307; 263; 442 | 52; 48; 46 | 72; 85; 54 |
+| Disk | campaigns | 547; 507; 440 | 38; 30; 44 | 293; 360; 361 | 57; 43; 45 | 95; 57; 66 |
+| RAM | waits | 1,453; 920; 976 | 518; 508; 504 | 199; 588; 743 | 59; 45; 40 | 88; 63; 47 |
+| RAM | campaigns | 476; 513; 405 | 19; 18; 17 | 705; 638; 796 | 41; 42; 39 | 75; 55; 57 |
+
+- The stall of 967 ms did not recur in these 12 moves, and stays unexplained. The benchmark now reports the elections and the longest sync of a separate file, to attribute the next one. There was no election
+  during a move of photos, and no sync over 16 ms.
+- The guess that only the disk keeps photos from 1 GB/s was wrong: the RAM disk misses it too. The limit there was not profiled. About 0.45 s of each move is the fixed cost that the first one shows, and the window needs about 1 s
+  to grow to 20 MiB, so longer moves may be faster. That is unmeasured.
+- A window that doubles until its first reduction passed the simulated queue, but was never measured on a cluster, and is not in the code.
+
 ## Limits
 
 - The source's leader adds up the existing rows from one snapshot, so a new leader starts again. That scan reads every version of the cell.
