@@ -23,9 +23,14 @@ needs a hand-over that was really interrupted, which the source's `Unseal` shows
 | 4 | c3ca2310 | 420; 4; 150 ms | 56,473 | 121; 41 | 21; 8 | 1,364 | 10.7 s | **failed** 2 checks |
 | 5 | 23f9d709 | 480; 6; 150 ms | 69,781 | 187; 48 | 20; 9 | 1,727 | 8.6 s | passed |
 | 6 | 59fc4a98 | 840; 8; 100 ms | 151,400 | 256; 72 | 29; 9 | 3,350 | 12.7 s | passed |
+| 7 | 5e723833 | 480; 9; 30 ms | 134,589 | 132; 37 | 19; 6 | 2,203 | 9.1 s | passed |
+| 8 | c29e0c82 | 360; 10; 4 ms | 174,549 | 129; 34 | 12; 2 | 2,202 | 8.3 s | passed |
+| 9 | b246f351 | 780; 11; 150 ms | 133,796 | 277; 76 | 35; 11 | 3,405 | 13.3 s | passed |
+| 10 | 47d67108 | 300; 12; 60 ms | 107,466 | 110; 28 | 11; 3 | 1,594 | 17.6 s | passed |
+| 11 | 6eaabb04 | 420; 13; 100 ms | 100,627 | 142; 41 | 18; 5 | 2,085 | 6.3 s | passed |
 
-An outage is a time without any acknowledged put, faults included. Together the runs had 144 kills, 139 pauses, 115 partitions, 150 power losses and
-152 settings of clocks, and 105 damaged, 18 old and 16 empty disks. Run 6 needed 3.8 GB.
+An outage is a time without any acknowledged put, faults included. Together the runs had 265 kills, 259 pauses, 234 partitions, 289 power losses and
+314 settings of clocks, and 202 damaged, 31 old and 35 empty disks. Run 9 needed the most disk space, 4.2 GB.
 
 Run 3 ended at a lifecycle rule of the driver that lacked its filter. Run 4 had two errors of the driver:
 
@@ -72,8 +77,8 @@ Both were then shown on separate processes of the unchanged binary.
 
 ## Not covered
 
-- No run had the full 45 minutes.
-- The load is 120 to 200 requests per second, so group commit and admission control are hardly used.
+- No run had the full 45 minutes, so its disk space and duration are unmeasured.
+- The load is 130 to 480 requests per second, so group commit and admission control are hardly used.
 - The restore has no concurrent faults, and restores one cell. There is no `recover`, rollback, drain, lost cell, or slow or full disk.
 - The operator's commands always have the right clock.
 - Nothing checks latency, such as the wait of a moved slot's writes, or that a cell serves while another is down.
