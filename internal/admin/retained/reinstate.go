@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
@@ -76,7 +75,8 @@ func (c Cluster) Reinstate(
 	if err != nil {
 		return 0, err
 	}
-	var mutex sync.Mutex
+	// onRefusal may do I/O, and a goroutine that waits for a sync.Mutex meanwhile stops the clock of testing/synctest.
+	reportSemaphore := make(chan struct{}, 1)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(objectConcurrency)
 	for _, entry := range plan.entries {
@@ -88,8 +88,8 @@ func (c Cluster) Reinstate(
 			if err != nil {
 				return fmt.Errorf("reinstate %v: %w; repeat the command to continue", entry.getName(), err)
 			}
-			mutex.Lock()
-			defer mutex.Unlock()
+			reportSemaphore <- struct{}{}
+			defer func() { <-reportSemaphore }()
 			if refusal != nil {
 				onRefusal(fmt.Errorf("%v is unchanged: %w", entry.getName(), refusal))
 			} else {
