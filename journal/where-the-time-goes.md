@@ -237,3 +237,29 @@ and SeaweedFS 4.18 on an idle machine, with the same command and its own generat
 - The new build's puts of photos again ran at the disk's sustained rate, and their gain is within the old build's range. [Runs of puts alone](group-commit.md) showed 1.43.
 - The mix of photos is no cheaper than at 92c0abb6, whose gain was 1.36 on another host.
 - The closed-loop rates of 4 KB gained less than at 92c0abb6, because requests now wait to share a write or a log entry.
+
+## After the changes to scheduling
+
+6e0ee513 adds the [adaptive GOMAXPROCS](adaptive-gomaxprocs.md), the [gateway's order of work](gateway-scheduling.md) and a timer slack of 300 µs, which SeaweedFS did not get.
+The method is that of the previous section, and so is the unit.
+
+| workload | 33daf671 | 6e0ee513 | gain | goal | SeaweedFS | against it | goal |
+|---|---|---|---|---|---|---|---|
+| gets of photos | 801; 785; 838 | 664; 711; 654 | 1.21 | 1.3 | 1,937; 1,934; 2,036 | 2.9 | 3 |
+| gets of 4 KB | 201; 199; 211 | 130; 131; 129 | 1.55 | | | | |
+| mix of 4 KB | 354; 355; 381 | 238; 256; 256 | 1.39 | 1.8 | 1,065; 1,126; 1,142 | 4.4 | 6 |
+| puts of 4 KB | 909; 930; 987 | 459; 482; 477 | 1.95 | 1.6 | | | |
+| mix of photos | 1,896; 1,964; 2,193 | 1,293; 1,569; 1,376 | 1.43 | 1.8 | 4,094; 4,614; 4,283 | 3.1 | 3 |
+| puts of photos | 6,924; 6,509; 7,143 | 3,999; 4,683; 4,461 | 1.55 | 1.5 | | | |
+
+| operations/s (get p99, put p99 in ms) | 33daf671 | 6e0ee513 |
+|---|---|---|
+| gets of photos | 24,764 (15); 25,592 (13); 23,656 (14) | 25,715 (11); 23,905 (13); 25,681 (11) |
+| gets of 4 KB | 106,610 (5); 108,189 (5); 95,676 (6) | 118,147 (4); 118,205 (4); 118,724 (4) |
+| mix of 4 KB | 55,990 (6, 26); 55,970 (6, 25); 47,895 (7, 50) | 62,492 (7, 25); 57,599 (7, 26); 57,715 (7, 24) |
+| puts of 4 KB | 13,121 (26); 12,540 (27); 11,566 (33) | 13,251 (28); 12,707 (32); 12,766 (29) |
+| mix of photos | 2,368 (57, 487); 2,526 (52, 477); 2,796 (54, 518) | 2,481 (62, 379); 2,505 (67, 393); 2,735 (71, 344) |
+| puts of photos | 1,082 (285); 383 (242); 517 (270) | 414 (279); 413 (274); 488 (461) |
+
+- Both kinds of puts meet their goal, and the mix of photos meets that against SeaweedFS. The photos' two results hold for the medians, but not for the worst runs.
+- The mix of photos ran at the disk's sustained rate with both builds, so its closed loop waited for the disk. The new build's get p99 was higher in all three pairs there, and its put p99 lower.
