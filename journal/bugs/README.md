@@ -133,7 +133,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [release-erases-redundancy](release-erases-redundancy.md), [release-leaves-content](release-leaves-content.md),
 [release-without-recovery](release-without-recovery.md), [released-retention-returns](released-retention-returns.md),
 [removal-during-retention](removal-during-retention.md), [upload-after-raise-has-no-record](upload-after-raise-has-no-record.md),
-[reinstatement-drops-lock](reinstatement-drops-lock.md)
+[reinstatement-drops-lock](reinstatement-drops-lock.md), [reinstate-holds-a-mutex](reinstate-holds-a-mutex.md)
 
 ## Repair
 
