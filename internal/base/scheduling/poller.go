@@ -59,13 +59,19 @@ func (p *Poller) sendAndReceiveByte() {
 	isSent := false
 	_ = p.rawReader.Read(func(descriptor uintptr) (isDone bool) {
 		if isSent {
-			_, _ = syscall.Read(int(descriptor), token[:])
+			readDescriptor(syscall.Read, descriptor, token[:])
 			return true
 		}
 		_, err := p.writer.Write(token[:])
 		isSent = true
 		return err != nil
 	})
+}
+
+// readDescriptor converts descriptor to the parameter type of read, which differs on Windows. The Go client imports
+// this package there, although it creates no Poller.
+func readDescriptor[D ~int | ~uintptr](read func(D, []byte) (int, error), descriptor uintptr, buffer []byte) {
+	_, _ = read(D(descriptor), buffer)
 }
 
 // Close frees the pipe.
