@@ -67,6 +67,13 @@ once a minute in the group. The first use of a new memtable's memory is the susp
 2. Does one namespace sustain 410,000 operations per second for 5 minutes without an error, while one cell's leader is killed?
 3. Do slot moves, conversions and the loss of a zone leave a valid history across real links and power losses?
 
+**What one machine left open.** With 32 cores, four cells reached 70% of linear for gets, and so did four independent clusters: the machine
+was the limit, so it cannot say what the cells cost. It serves under half of 410,000 operations per second. Its power losses and links are simulated.
+
+**The smallest clusters.** Question 3 takes 13 small machines: 2 cells of 3 coordinators and 3 volume machines in 3 zones, and a gateway.
+Question 1 takes 4 equal groups of machines. Their processors can differ by a factor of 2, so the same groups run as 4 clusters of 1 cell, 2 of
+2 cells and 1 of 4, and the sums are compared. The result gives the size for question 2.
+
 **The manifest.** `cell add` writes cluster IDs to its manifest, and coordinators with an ID form no new cluster. `form-cells` therefore
 gives it a copy, so that one configuration serves repeated wipes. Gateways keep the original and discover the other cells.
 
