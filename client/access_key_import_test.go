@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 func TestImportAccessKeyIsRepeatableAndReplacesNothing(t *testing.T) {
@@ -41,12 +40,12 @@ func TestImportAccessKeyIsRepeatableAndReplacesNothing(t *testing.T) {
 }
 
 func TestImportAccessKeyRefusesARevokedKey(t *testing.T) {
-	const failure = "the import has restored a revoked access key"
-	knownbug.ExpectFailure(t, knownbug.Bug{Title: "An import can restore a revoked access key", Failure: failure})
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
 		key := client.AccessKey{ID: "AKIDOFANOTHERSTORE01", Secret: "secret-of-another-store"}
 		require.NoError(t, store.ImportAccessKey(t.Context(), key))
 		require.NoError(t, store.RevokeAccessKey(t.Context(), key.ID))
-		require.ErrorIs(t, store.ImportAccessKey(t.Context(), key), client.ErrInvalidArgument, failure)
+		err := store.ImportAccessKey(t.Context(), key)
+		require.ErrorIs(t, err, client.ErrInvalidArgument)
+		require.ErrorContains(t, err, "has been revoked")
 	})
 }

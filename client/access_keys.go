@@ -71,7 +71,7 @@ func (c *Client) CreateAccessKey(ctx context.Context, name string, grants []Gran
 
 // ImportAccessKey stores a key that another cluster has created, so that both accept its signatures, presigned URLs and
 // temporary credentials. It ignores key.Created. It succeeds without a change if an equal key exists, and fails with
-// [ErrInvalidArgument] if the ID has another secret or other grants.
+// [ErrInvalidArgument] if the ID has another secret or other grants, or if the cluster has recorded its revocation.
 //
 // The ID must be 16 to 128 capital letters and digits, and the secret 16 to 128 visible ASCII characters.
 func (c *Client) ImportAccessKey(ctx context.Context, key AccessKey) error {

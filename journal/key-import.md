@@ -24,5 +24,4 @@ Only the last was built.
 - IDs with small letters, because `key revoke` ignores the letter case and could then select the wrong key.
 
 It revokes nothing. The absence of a key from the source is no proof of its revocation: the source may have been restored, or the key may be the second site's own.
-The preview lists such keys. A cell with a cell list keeps the IDs that it has revoked, and refuses them. A cluster without one keeps no trace, so only the preview shows
-that an import would bring back a key that was revoked at the second site alone.
+The preview lists such keys. The destination [keeps the IDs that it has revoked](bugs/import-restores-revoked-key.md), and refuses them.

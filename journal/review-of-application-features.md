@@ -16,7 +16,7 @@ had reinstated only later writes, and missed that.
 | The leader's log did not say which version a change of a lock had affected. | [Fixed](bugs/lock-log-omits-version.md) |
 | One refused key stopped `key import` in every repetition, and at cluster version 2 the refusal named only a bit set. | [Fixed](bugs/key-import-stops-at-refused-key.md) |
 | `dump` printed a target's URL with its path and query, which may hold a token. `--signing-secret-file` refused a file with a byte order mark. | [Fixed](bugs/dump-shows-target-url.md) |
-| `key import` restores a key that a cluster with one cell has revoked. | [Open](../docs/known-issues.md#exposed-secrets-late-erasure-and-gaps-in-the-log) |
+| `key import` restores a key that a cluster with one cell has revoked. | [Fixed later](bugs/import-restores-revoked-key.md) |
 | No log has the lock that a put has requested, so after a restore only the application's records can supply it. | Stated in the manual |
 | `AssumeRole` works before the raise, and a gateway of 33daf671 answers its credentials with `InvalidAccessKeyId`. | Stated in the manual |
 

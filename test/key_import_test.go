@@ -53,6 +53,11 @@ func TestSecondSiteAcceptsImportedAccessKeys(t *testing.T) {
 	_, onlyInDestination, _ := strings.Cut(runImport().Stdout, "The source lacks these keys")
 	require.Contains(t, onlyInDestination, reader.ID)
 
+	requireFailure(t, firstSite.Run("key", "import", "--from-cluster", secondSite.ManifestPath, reader.ID, "--yes"),
+		exitFailure, "has been revoked")
+
+	reader.ID = "AKIDWITHOTHERGRANTS1"
+	require.NoError(t, f.destinationStore.ImportAccessKey(ctx, reader))
 	reader.Grants[0].CanWrite = true
 	require.NoError(t, f.sourceStore.ImportAccessKey(ctx, reader))
 	requireFailure(t, runImport("--yes"), exitFailure, "another secret or other grants")

@@ -55,12 +55,52 @@ func TestAccessKeyIndexReadsOnlyChangedKeys(t *testing.T) {
 	before := getIndex()
 
 	f.mutateAll(ids[:1], newCreateLargestAccessKey)
-	revocation := &protocol.RevokeAccessKey{Id: before.Entries[1].Id}
-	f.mustSucceed(f.mutate(&protocol.Mutation{Operation: &protocol.Mutation_RevokeAccessKey{RevokeAccessKey: revocation}}))
+	f.mustSucceed(f.mutate(newRevokeAccessKey(before.Entries[1].Id)))
 	updated := getIndex()
 
 	require.Len(t, updated.Entries, 3)
 	require.Same(t, before.Entries[0], updated.Entries[1], "the digest of an unchanged key must not be computed again")
 	f.restart()
 	require.True(t, updated.EqualVT(getIndex()), "the updated index must equal one that is built from all rows")
+}
+
+func newCreateAccessKey(id string) *protocol.Mutation {
+	creation := &protocol.CreateAccessKey{AccessKey: &protocol.AccessKey{Id: id, Secret: "s"}}
+	return &protocol.Mutation{Operation: &protocol.Mutation_CreateAccessKey{CreateAccessKey: creation}}
+}
+
+func newRevokeAccessKey(id string) *protocol.Mutation {
+	revocation := &protocol.RevokeAccessKey{Id: id}
+	return &protocol.Mutation{Operation: &protocol.Mutation_RevokeAccessKey{RevokeAccessKey: revocation}}
+}
+
+func TestRevocationsPastTheTombstoneLimitDoNotStopCreations(t *testing.T) {
+	const tombstoneLimit = 10_000
+	f := newFixture(t, state.DefaultLimits)
+	for _, ids := range [][]string{makeKeys("ZK", tombstoneLimit), {"LATE"}} {
+		f.mutateAll(ids, newCreateAccessKey)
+		f.mutateAll(ids, newRevokeAccessKey)
+	}
+	index := f.queryAccessKeys(&protocol.ListAccessKeys{PrefersIndex: true}).AccessKeyIndex
+	require.Empty(t, index.Entries)
+	require.Len(t, index.RevokedIds, tombstoneLimit)
+	f.mustSucceed(f.mutate(newCreateAccessKey("NEW")))
+}
+
+func TestJoiningCellContributesNoTombstones(t *testing.T) {
+	f := newEmptyFixture(t, testLimits)
+	f.mustSucceed(f.applyText(t, `set_root_key{root_key:"0123456789abcdef0123456789abcdef"}`))
+	f.mutateAll([]string{"A", "B"}, newCreateAccessKey)
+	f.mutateAll([]string{"A", "B"}, newRevokeAccessKey)
+	listRevokedIDs := func() []string {
+		return f.queryAccessKeys(&protocol.ListAccessKeys{PrefersIndex: true}).AccessKeyIndex.RevokedIds
+	}
+	require.Equal(t, []string{"A", "B"}, listRevokedIDs())
+
+	f.mustSucceed(f.applyText(t, fmt.Sprintf(
+		`join_cells{record{cell:1 cluster_id:1 coordinator_addresses:"a"} root_key_hash:%d}`,
+		f.GetCurrentKeyID().RootKeyHash)))
+	require.Empty(t, listRevokedIDs())
+	require.Zero(t, f.GetCellState().RevokedCount)
+	require.Zero(t, f.GetCellState().RevokedDigest)
 }

@@ -1209,7 +1209,7 @@ type AccessKeyIndex struct {
 	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// In the order of their IDs.
 	Entries []*AccessKeyDigest `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	// The sorted IDs of the keys that were revoked while the cluster had several cells. digest covers them, and they are
+	// The sorted IDs of the revoked keys that have a tombstone. digest covers them, and they are
 	// omitted with the entries.
 	RevokedIds    []string `protobuf:"bytes,3,rep,name=revoked_ids,json=revokedIds,proto3" json:"revoked_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -185,7 +185,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [every-role-yields-the-password](every-role-yields-the-password.md), [limits-of-role-secrets](limits-of-role-secrets.md),
 [revoked-key-open-requests](revoked-key-open-requests.md), [volume-secret-stops-cluster](volume-secret-stops-cluster.md),
 [example-cannot-list-control-characters](example-cannot-list-control-characters.md), [failover-procedure-omits-settings](failover-procedure-omits-settings.md),
-[key-import-stops-at-refused-key](key-import-stops-at-refused-key.md), [dump-shows-target-url](dump-shows-target-url.md)
+[import-restores-revoked-key](import-restores-revoked-key.md), [key-import-stops-at-refused-key](key-import-stops-at-refused-key.md), [dump-shows-target-url](dump-shows-target-url.md)
 
 ## Tests
 

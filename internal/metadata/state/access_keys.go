@@ -55,7 +55,7 @@ func (m *Machine) removeAccessKey(id string) {
 func (m *Machine) revokeAccessKey(revocation *protocol.RevokeAccessKey) *protocol.Outcome {
 	id := revocation.Id
 	var isKnown bool
-	if m.cells.HasCellList() {
+	if m.needsTombstone(id) {
 		isKnown = m.addTombstone(id)
 	} else if isKnown = m.hasAccessKey(id); isKnown {
 		m.removeAccessKey(id)

@@ -59,6 +59,8 @@ func (m *Machine) joinCells(join *protocol.JoinCells) *protocol.Outcome {
 		m.state.EarliestUnixMs = min(cmp.Or(m.state.EarliestUnixMs, join.EarliestUnixMs), join.EarliestUnixMs)
 	}
 	m.state.LastPlaintextId = join.LastPlaintextId
+	// The revocations of the new cluster must not reach the keys that it had imported from the one that it joins.
+	m.removeTombstones()
 	m.changeCells(func(cells *protocol.CellState) {
 		cells.Cell, cells.IsSuspended = join.Record.Cell, true
 		cells.List = &protocol.CellList{Cells: []*protocol.CellRecord{join.Record}}

@@ -11,11 +11,15 @@ import (
 )
 
 // A cell with a cell list keeps the ID of each revoked access key, so that no settings from another cell bring the key
-// back (R32). Such a tombstone is never removed.
+// back (R32). Such a tombstone is never removed. From cluster version 3, a cell without a cell list keeps tombstones
+// too, so that no import brings a key back.
 
 const (
 	// maxTombstoneCount bounds the tombstones. It stops the creation of keys, and never their revocation.
 	maxTombstoneCount = 100_000
+	// maxTombstonesWithoutCellList stops only the addition of tombstones, because the released versions limit neither
+	// revocations nor the creations after them.
+	maxTombstonesWithoutCellList = maxAccessKeyCount
 	// maxRevocationsPerCommand keeps an AddRevocations with the longest IDs within the size limit of a list.
 	maxRevocationsPerCommand = 256
 )
@@ -44,6 +48,20 @@ func (m *Machine) checkIsRevocable(id string) *protocol.Outcome {
 			maxTombstoneCount)
 	}
 	return nil
+}
+
+// needsTombstone reports whether the revocation of id is recorded. Only another cell can have a key that this one lacks.
+func (m *Machine) needsTombstone(id string) bool {
+	return m.cells.HasCellList() || m.state.ClusterVersion >= protocol.ClusterVersion3 &&
+		m.cells.RevokedCount < maxTombstonesWithoutCellList && m.hasAccessKey(id)
+}
+
+// removeTombstones requires that the cell has no cell list.
+func (m *Machine) removeTombstones() {
+	for _, id := range ListRevokedIDs(m.batch) {
+		m.batch.Delete(makeTombstoneKey(id))
+	}
+	m.changeCells(func(cells *protocol.CellState) { cells.RevokedCount, cells.RevokedDigest = 0, 0 })
 }
 
 // addTombstone also covers a key that this cell lacks, because its creation may be undelivered. It reports whether the
