@@ -11,7 +11,7 @@ const (
 	ClusterVersion1 ClusterVersion = 1
 	// ClusterVersion2 corrects rules of ClusterVersion1, which remains the behaviour of the second release.
 	ClusterVersion2 ClusterVersion = 2
-	// ClusterVersion3 holds every rule, field and format that the third release, at ClusterVersion2, lacks.
+	// ClusterVersion3 is the behaviour of the fourth release, which adds cells, stripes, Object Lock and notifications.
 	ClusterVersion3 ClusterVersion = 3
 	// MinServingClusterVersion is the lowest version at which a cluster serves clients. Below it, nodes only open the
 	// stored data and wait for the raise.

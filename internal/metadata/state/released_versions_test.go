@@ -18,7 +18,7 @@ import (
 // addReleasedFields adds a line to lines for each field and enumeration value in message that a release can log.
 func addReleasedFields(lines map[string]bool, message *messageFields) {
 	for number, field := range message.byNumber {
-		if field.descriptor == nil || field.minVersion > protocol.ClusterVersion2 {
+		if field.descriptor == nil || field.minVersion == unreleasedVersion {
 			continue
 		}
 		lines[fmt.Sprintf("%s field %d: %v %v, version %d\n",
@@ -31,14 +31,14 @@ func addReleasedFields(lines map[string]bool, message *messageFields) {
 		}
 		for index := range field.enum.Values().Len() {
 			value := int32(field.enum.Values().Get(index).Number())
-			if version := getMinVersion(field.enum, value); version <= protocol.ClusterVersion2 {
+			if version := getMinVersion(field.enum, value); version < unreleasedVersion {
 				lines[fmt.Sprintf("%s value %d: version %d\n", field.enum.Name(), value, version)] = true
 			}
 		}
 	}
 }
 
-// The file lists the descriptors of release 33daf671.
+// The file lists the descriptors of cluster versions 0 to 3, as they were released.
 func TestReleasedVersionsNeverChange(t *testing.T) {
 	lines := map[string]bool{}
 	addReleasedFields(lines, commandFields)
@@ -69,6 +69,30 @@ func TestLimitsOfVersion2NeverChange(t *testing.T) {
 		[]int{maxNameBytes, maxCORSBytes, maxGrantCount, maxChunksPerPart, maxAccessKeyCount})
 	require.Equal(t, []int{1024, 8 << 10, 46 << 10, 8 << 20},
 		[]int{protocol.MaxKeyBytes, protocol.MaxHeaderBytes, protocol.MaxTagBytes, protocol.MaxChunkBytes})
+}
+
+// As TestLimitsOfVersion2NeverChange, for the limits that cluster version 3 adds.
+func TestLimitsOfVersion3NeverChange(t *testing.T) {
+	require.EqualValues(t, 511, allActionsByVersion[protocol.ClusterVersion3])
+	require.Equal(t, []int{80 << 10, 128, 64, 100_000, 10_000, 256, 64 << 10}, []int{
+		maxBucketTagBytes, MaxPurgedKeyCount, MaxDroppedOwnerCount, maxTombstoneCount, maxTombstonesWithoutCellList,
+		maxRevocationsPerCommand, maxSettingsPageBytes,
+	})
+	require.Equal(t, []uint64{63, 1000, 1000, 100, 256, 256 << 30}, []uint64{
+		protocol.MaxCellNumber, protocol.MaxTargetCount, protocol.MaxNotificationCursorCount, protocol.MaxRetentionYears,
+		protocol.MaxSkippedRangeCount, protocol.MaxTotalFeedBytes,
+	})
+}
+
+// The leader would refuse such a field at every cluster version.
+func TestNoFieldNeedsAnUnsupportedVersion(t *testing.T) {
+	visitMessages(new(protocol.Command).ProtoReflect(), func(message protoreflect.Message) {
+		for index := range message.Descriptor().Fields().Len() {
+			field := message.Descriptor().Fields().Get(index)
+			require.LessOrEqual(t, getMinVersion(message.Descriptor(), int32(field.Number())), protocol.SupportedClusterVersion,
+				"%s needs a new cluster version: see CONTRIBUTING.md", field.FullName())
+		}
+	})
 }
 
 // CheckVersion does not see the values of a packed list.

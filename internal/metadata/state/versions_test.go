@@ -86,14 +86,14 @@ func TestLaterEnumerationValueIsRefusedAtVersion0(t *testing.T) {
 }
 
 // The numbers of version 1 have gaps, and an earlier release stops at an entry with a field that fills one.
-func TestFieldThatNoReleaseHasNeedsVersion3(t *testing.T) {
+func TestFieldThatNoReleaseHasNeedsVersion4(t *testing.T) {
 	command := new(protocol.Command).ProtoReflect().Descriptor()
 	for number, expected := range map[int32]protocol.ClusterVersion{
-		10: 0, 11: 3, 15: 0, 16: 3, 25: 1, 33: 2, 34: 3, 92: 1, 93: 3,
+		10: 0, 11: 4, 15: 0, 16: 4, 25: 1, 33: 2, 34: 4, 40: 3, 92: 1, 93: 4, 171: 3, 172: 4,
 	} {
 		require.Equal(t, expected, getMinVersion(command, number), "field %d", number)
 	}
-	require.Equal(t, protocol.ClusterVersion3, getMinVersion(new(protocol.Empty).ProtoReflect().Descriptor(), 1))
+	require.Equal(t, unreleasedVersion, getMinVersion(new(protocol.Empty).ProtoReflect().Descriptor(), 1))
 }
 
 func TestMalformedFieldIsRefused(t *testing.T) {
