@@ -1,7 +1,9 @@
-// Package compatibility checks that the data of every earlier format still opens. testdata holds one archive per set of
-// formats. Archives are only ever added:
+// Package compatibility checks that the data of every earlier format still opens. Each file in testdata has the number
+// of the release that wrote it. formats-N holds one cluster with large objects, and cells-N all that cluster version 3
+// adds. Archives are only ever added:
 //
-//	go test ./test/compatibility -run TestGenerateArchive -archive testdata/formats-4.tar.gz
+//	go test ./test/compatibility -run TestGenerateArchive -archive testdata/formats-5.tar.gz
+//	go test ./test/compatibility -run TestGenerateCellsArchive -cells-archive testdata/cells-5.tar.gz
 package compatibility
 
 import (
@@ -85,12 +87,16 @@ func startNodes(t *testing.T, directory string, moveToClusterID protocol.Cluster
 }
 
 func TestStoredArchivesOpen(t *testing.T) {
-	paths, err := filepath.Glob("testdata/*.tar.gz")
+	t.Parallel()
+	paths, err := filepath.Glob("testdata/formats-*.tar.gz")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) { verifyArchive(t, path) })
-		t.Run(filepath.Base(path)+"/restored", func(t *testing.T) { verifyRestoredBackup(t, path) })
+		t.Run(filepath.Base(path)+"/restored", func(t *testing.T) {
+			t.Parallel() // A restore waits 33 s after its fence.
+			verifyRestoredBackup(t, path)
+		})
 	}
 }
 
@@ -112,7 +118,8 @@ func verifyRestoredBackup(t *testing.T, path string) {
 	runTar(t, "-xzf", path, "-C", directory)
 	cluster := startNodes(t, directory, 0)
 	cluster.waitForVolumes(t)
-	cluster = startNodes(t, directory, cluster.restoreBackup(t, filepath.Join(directory, backupFileName)))
+	clusterID := restoreCoordinator(t, cluster.Cluster, cluster.admin, filepath.Join(directory, backupFileName))
+	cluster = startNodes(t, directory, clusterID)
 	cluster.finishUpgrade(t)
 	sizes := maps.Clone(objectSizes)
 	delete(sizes, "only-in-log")

@@ -15,9 +15,11 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/backup"
+	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/admin/recovery"
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 )
 
 var archivePath = flag.String("archive", "", "new file in which TestGenerateArchive keeps its result")
@@ -65,14 +67,16 @@ func (c *runningCluster) writeEveryKindOfRow(t *testing.T) {
 	c.putParts(t, "unfinished", []byte("first part"))
 }
 
-// restoreBackup stops c, and returns the ID of the restored cluster.
-func (c *runningCluster) restoreBackup(t *testing.T, backupPath string) protocol.ClusterID {
+// restoreCoordinator stops c, replaces the directory of its only coordinator, and returns the new cluster ID.
+func restoreCoordinator(
+	t *testing.T, c *clustertest.Cluster, admin *operator.Client, backupPath string,
+) protocol.ClusterID {
 	member := c.Coordinators[0]
 	require.NoError(t, member.Stop())
 	require.NoError(t, os.RemoveAll(member.DataDirectory))
 	plan, err := recovery.RestoreBackup(t.Context(), recovery.Config{
 		FS: disk.OS, DataDirectory: member.DataDirectory, Coordinators: c.CoordinatorAddresses, Address: member.Address,
-		Client: c.admin.RPC, ConfirmPlan: func(*recovery.Plan) error { return nil }, OnProgress: ignoreProgress,
+		Client: admin.RPC, ConfirmPlan: func(*recovery.Plan) error { return nil }, OnProgress: ignoreProgress,
 	}, backupPath)
 	require.NoError(t, err)
 	require.NoError(t, c.Close())
@@ -83,6 +87,7 @@ func (c *runningCluster) restoreBackup(t *testing.T, backupPath string) protocol
 
 // TestGenerateArchive goes through a restore, so that the archive also has a backup and retention files.
 func TestGenerateArchive(t *testing.T) {
+	t.Parallel()
 	ctx, directory := t.Context(), t.TempDir()
 	path := cmp.Or(*archivePath, filepath.Join(t.TempDir(), "current.tar.gz"))
 	backupPath := filepath.Join(directory, backupFileName)
@@ -95,7 +100,7 @@ func TestGenerateArchive(t *testing.T) {
 	require.NoError(t, err)
 	cluster.putObject(t, "retained", []byte("written after the backup"))
 
-	cluster = startCluster(t, directory, cluster.restoreBackup(t, backupPath))
+	cluster = startCluster(t, directory, restoreCoordinator(t, cluster.Cluster, cluster.admin, backupPath))
 	cluster.putObject(t, "only-in-log", generateContent("only-in-log"))
 	require.NoError(t, cluster.Close())
 	runTar(t, "--numeric-owner", "-czf", path, "-C", directory, ".")
