@@ -6,13 +6,19 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-// volumeProbeTimeout leaves time for a TLS handshake with each of 1,000 volumes.
-const volumeProbeTimeout = 3 * time.Second
+const (
+	// volumeProbeTimeout leaves time for the TLS handshakes and payloads of maxConcurrentProbes, on one core and a link
+	// of 50 Mbit/s.
+	volumeProbeTimeout  = 3 * time.Second
+	maxConcurrentProbes = 512
+)
 
 // probePayloadBytes exceeds a jumbo frame, so a probe fails on a path that drops only full packets.
 const probePayloadBytes = 16 << 10
@@ -40,13 +46,30 @@ func ProbeCoordinator(ctx context.Context, client *rpc.Client, address string, v
 	return err
 }
 
-// ProbeVolumes returns an error for each volume that does not answer at its address. Heartbeats cannot show that,
-// because they travel on connections that the volume opens.
+// VolumeProber bounds the concurrent probes of all its callers, so that none times out behind the others. It is safe
+// for concurrent use.
+type VolumeProber struct {
+	client  *rpc.Client
+	permits *semaphore.Weighted
+}
+
+// NewVolumeProber returns a prober that calls through client.
+func NewVolumeProber(client *rpc.Client) *VolumeProber {
+	return &VolumeProber{client: client, permits: semaphore.NewWeighted(maxConcurrentProbes)}
+}
+
+// ProbeVolumes is VolumeProber.ProbeVolumes for a caller that probes only one cell.
 func ProbeVolumes(
 	ctx context.Context, client *rpc.Client, clusterID protocol.ClusterID, addresses map[protocol.VolumeID]string,
 ) map[protocol.VolumeID]error {
-	ctx, cancel := context.WithTimeout(ctx, volumeProbeTimeout)
-	defer cancel()
+	return NewVolumeProber(client).ProbeVolumes(ctx, clusterID, addresses)
+}
+
+// ProbeVolumes returns an error for each volume that does not answer at its address. Heartbeats cannot show that,
+// because they travel on connections that the volume opens.
+func (p *VolumeProber) ProbeVolumes(
+	ctx context.Context, clusterID protocol.ClusterID, addresses map[protocol.VolumeID]string,
+) map[protocol.VolumeID]error {
 	payload := newProbePayload()
 	defer payload.Release()
 	var group sync.WaitGroup
@@ -54,9 +77,7 @@ func ProbeVolumes(
 	failures := map[protocol.VolumeID]error{}
 	for id, address := range addresses {
 		group.Go(func() {
-			_, _, err := protocol.MethodPollVotes.CallWithPayload(ctx, client.GetPeer(address), &protocol.PollVotesRequest{
-				ClusterId: clusterID, VolumeId: id,
-			}, payload)
+			err := p.probeVolume(ctx, address, &protocol.PollVotesRequest{ClusterId: clusterID, VolumeId: id}, payload)
 			if err != nil && protocol.GetCode(err) != protocol.Code_OVERLOADED {
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -66,6 +87,19 @@ func ProbeVolumes(
 	}
 	group.Wait()
 	return failures
+}
+
+func (p *VolumeProber) probeVolume(
+	ctx context.Context, address string, request *protocol.PollVotesRequest, payload *buffer.Buffer,
+) error {
+	if err := p.permits.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.permits.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, volumeProbeTimeout)
+	defer cancel()
+	_, _, err := protocol.MethodPollVotes.CallWithPayload(ctx, p.client.GetPeer(address), request, payload)
+	return err
 }
 
 // IsNotReadyRefusal reports whether err from ProbeVolumes is the response of a volume that cannot vote yet.

@@ -16,7 +16,8 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 ## Cells
 
 [busy-key-blocks-move](busy-key-blocks-move.md), [interrupted-addition-cannot-be-repeated](interrupted-addition-cannot-be-repeated.md),
-[move-limits-misfire](move-limits-misfire.md), [log-dump-shows-delivered-secrets](log-dump-shows-delivered-secrets.md)
+[move-limits-misfire](move-limits-misfire.md), [log-dump-shows-delivered-secrets](log-dump-shows-delivered-secrets.md),
+[status-probes-all-volumes-at-once](status-probes-all-volumes-at-once.md)
 
 ## Command line
 

@@ -33,8 +33,9 @@ type Cells struct {
 // NewCells returns a client that starts from seeds. The caller must close it.
 func NewCells(network rpc.Network, seeds []routing.Seed) *Cells {
 	c := &Cells{rpcClient: rpc.NewClient(network)}
+	prober := routing.NewVolumeProber(c.rpcClient)
 	c.cells = routing.NewCells(c.rpcClient, seeds, func(router *routing.Router) *Client {
-		admin := &Client{RPC: c.rpcClient, Router: router, coordinators: router.GetConfiguredAddresses()}
+		admin := &Client{RPC: c.rpcClient, Router: router, coordinators: router.GetConfiguredAddresses(), prober: prober}
 		if c.first == nil {
 			c.first = admin
 		}

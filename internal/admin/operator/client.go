@@ -23,13 +23,15 @@ type Client struct {
 	Router *routing.Router
 
 	coordinators []string
+	// prober is shared by the clients of all cells.
+	prober *routing.VolumeProber
 }
 
 // NewClient returns a client that finds the leader through coordinators. It does not dial.
 func NewClient(network rpc.Network, coordinators []string) *Client {
 	rpcClient := rpc.NewClient(network)
 	router := routing.New(rpcClient, coordinators)
-	return &Client{RPC: rpcClient, Router: router, coordinators: coordinators}
+	return &Client{RPC: rpcClient, Router: router, coordinators: coordinators, prober: routing.NewVolumeProber(rpcClient)}
 }
 
 // GetConfiguredCoordinators returns the argument of NewClient.

@@ -76,7 +76,7 @@ func (c *Client) ProbeCluster(ctx context.Context) (*health.Report, error) {
 			addresses[volume.ID] = volume.Address
 		}
 	}
-	failures := routing.ProbeVolumes(ctx, c.RPC, report.RawClusterID, addresses)
+	failures := c.prober.ProbeVolumes(ctx, report.RawClusterID, addresses)
 	for index := range report.Volumes {
 		volume := &report.Volumes[index]
 		// A volume that is still registering answers with a refusal, and its heartbeats already say that it is not writable.
