@@ -14,16 +14,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/admin/deploy"
-	"github.com/zalvora/zalstore/internal/admin/devcluster"
 	"github.com/zalvora/zalstore/internal/admin/operator"
-	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/rpc"
+	"github.com/zalvora/zalstore/internal/slot"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 
@@ -37,7 +35,10 @@ type group struct {
 	coordinators []*testcluster.Node
 	// volumes is indexed by volume ID minus 1.
 	volumes []*stubVolume
+	chunks  stubChunks
 	library library
+	// unownedSlots holds the slots whose photos the load skips.
+	unownedSlots slot.Set
 	// photoCount is the number of stored photos. It excludes those of a load that is still running.
 	photoCount uint64
 	// hasUniformLookups makes every lookup miss the caches.
@@ -46,49 +47,25 @@ type group struct {
 	putRouters []*routing.Router
 }
 
+// startGroup returns the only cell of a new deployment, with volumeCount stub volumes and an empty bucket.
 func startGroup(t *testing.T, coordinatorCount int) *group {
-	config := devcluster.Config{
-		Layout: devcluster.Layout{CoordinatorCount: coordinatorCount}, Directory: t.TempDir(), Executable: getExecutable(t),
-	}
-	config.NodeFlags = map[manifest.Role]map[string]string{manifest.RoleCoordinator: {"max-cores": *coordinatorCores}}
-	secret := rpc.GenerateSecret()
-	_, err := deploy.WriteSecretFiles(config.Directory, secret)
-	require.NoError(t, err)
-	network, err := rpc.NewTLSNetwork(secret)
-	require.NoError(t, err)
-	g := &group{t: t, secret: secret, network: network}
-	var ports []int
-	for range coordinatorCount {
-		port := testcluster.ReservePorts(t, devcluster.PortsPerNode)
-		ports, g.addresses = append(ports, port), append(g.addresses, fmt.Sprint("127.0.0.1:", port))
-	}
-	for index, port := range ports {
-		g.addCoordinator(config.DescribeNode(manifest.RoleCoordinator, index+1, port, g.addresses))
-	}
-	g.admin = operator.NewClient(network, g.addresses)
-	t.Cleanup(g.admin.Close)
-	g.putRouters = []*routing.Router{g.admin.Router}
+	g := newDeployment(t).addCell(coordinatorCount)
 	g.restartCold()
-	for index := range volumeCount {
-		g.volumes = append(g.volumes, g.startStubVolume(index))
-	}
+	g.startStubVolumes(volumeCount)
 	g.waitForVolumes()
 	g.createBucket()
 	return g
 }
 
-func (g *group) addCoordinator(description manifest.Node) {
-	require.NoError(g.t, os.MkdirAll(filepath.Dir(description.LogFile), 0o700))
-	node := testcluster.NewNode(g.t, description)
-	if *cgroupDirectory != "" {
-		node.Argv = limitMemory(g.t, *cgroupDirectory, *memoryMebibytes*mebibyte, node.Argv)
-	}
-	g.t.Cleanup(func() {
-		if node.Kill(); g.t.Failed() {
-			testcluster.PrintLog(g.t, node.LogFile)
-		}
-	})
-	g.coordinators = append(g.coordinators, node)
+// connectGroup returns a client of the coordinators at addresses.
+func connectGroup(t *testing.T, secret rpc.Secret, addresses []string) *group {
+	network, err := rpc.NewTLSNetwork(secret)
+	require.NoError(t, err)
+	g := &group{t: t, secret: secret, network: network, addresses: addresses}
+	g.admin = operator.NewClient(network, addresses)
+	t.Cleanup(g.admin.Close)
+	g.putRouters = []*routing.Router{g.admin.Router}
+	return g
 }
 
 func (g *group) createBucket() {
@@ -121,9 +98,13 @@ func (g *group) restartCold() time.Duration {
 }
 
 func (g *group) waitForVolumes() {
+	g.waitForVolumeCount(len(g.volumes))
+}
+
+func (g *group) waitForVolumeCount(expectedCount int) {
 	for _, node := range g.coordinators {
 		testcluster.WaitUntil(g.t, func() error {
-			if count := readMetric(g.t, node, "zalstore_volumes_writable"); count != volumeCount {
+			if count := readMetric(g.t, node, "zalstore_volumes_writable"); count != float64(expectedCount) {
 				return fmt.Errorf("%s has %v writable volumes", node.Name, count)
 			}
 			return nil
@@ -143,7 +124,7 @@ func (g *group) growTo(photoCount uint64) {
 
 // fillWithRepeatedTables is growTo for an empty group and about photoCount photos, in seconds and 250 MB of disk. The
 // page cache holds the whole store, and the tables of a level repeat the same transaction IDs.
-func (g *group) fillWithRepeatedTables(photoCount uint64) {
+func (g *group) fillWithRepeatedTables(photoCount uint64) (startDuration time.Duration) {
 	require.Zero(g.t, g.photoCount, "stored photos")
 	g.waitForVolumes()
 	g.flushFirstStore()
@@ -157,7 +138,7 @@ func (g *group) fillWithRepeatedTables(photoCount uint64) {
 	for _, volume := range g.volumes {
 		volume.committedCount.Store(store.GetReplicaCount(volume.id))
 	}
-	g.distributeStore(source, true)
+	return g.distributeStore(source, true)
 }
 
 // flushFirstStore makes the first coordinator flush, by opening a checkpoint.
@@ -177,13 +158,13 @@ func (g *group) flushFirstStore() {
 }
 
 // distributeStore gives the other coordinators the store in source, and starts them all.
-func (g *group) distributeStore(source string, linksTables bool) {
+func (g *group) distributeStore(source string, linksTables bool) (startDuration time.Duration) {
 	for _, node := range g.coordinators[1:] {
 		destination := filepath.Join(node.DataDirectory, coordinator.MetadataDirectoryName)
 		require.NoError(g.t, os.RemoveAll(destination))
 		require.NoError(g.t, copyStore(destination, source, linksTables))
 	}
-	g.restartCold()
+	return g.restartCold()
 }
 
 func copyStore(destination, source string, linksTables bool) error {
@@ -215,15 +196,21 @@ func (g *group) ingestPhotos(directory string, totalCount uint64) {
 	audited.committedCount.Add(store.GetReplicaCount(audited.id) - previousCount)
 }
 
+// startAudit returns the audited volume, which takes no further puts.
+func (g *group) startAudit() *stubVolume {
+	v := g.volumes[0]
+	v.auditedCount.Store(0)
+	v.isWritable.Store(false)
+	v.registration.RequestsAudit = true
+	g.registerVolume(v)
+	return v
+}
+
 // auditVolume returns the time that the leader takes to find all replicas of one volume, with the scan that repair
 // uses.
 func (g *group) auditVolume() time.Duration {
-	v, startTime := g.volumes[0], time.Now()
-	v.auditedCount.Store(0)
-	v.isWritable.Store(false)
+	startTime, v := time.Now(), g.startAudit()
 	defer v.isWritable.Store(true)
-	v.registration.RequestsAudit = true
-	g.registerVolume(v)
 	// The duration grows with the store, so only the test's own timeout bounds it.
 	require.NoError(g.t, operator.WaitUntil(g.t.Context(), func() error {
 		status, err := routing.CallLeader(g.t.Context(), g.admin.Router, protocol.MethodGetStatus, &protocol.Empty{})

@@ -145,9 +145,19 @@ func (g *group) newRequest() (*protocol.Request, error) {
 	}, err
 }
 
+// selectOwnedPhoto returns the first result of selectNumber whose key is not in unownedSlots.
+func (g *group) selectOwnedPhoto(selectNumber func() uint64) (uint64, photo) {
+	for {
+		number := selectNumber()
+		if selected := g.library.describePhoto(number); !g.unownedSlots.ContainsKey(bucketName, selected.Write.Owner.Key) {
+			return number, selected
+		}
+	}
+}
+
 func (l *metadataLoad) commitNextPhoto() (err error) {
-	number := l.nextNumber.Add(1) - 1
-	write := l.group.library.describePhoto(number).Write
+	number, selected := l.group.selectOwnedPhoto(func() uint64 { return l.nextNumber.Add(1) - 1 })
+	write := selected.Write
 	if write.Request, err = l.group.newRequest(); err != nil {
 		return err
 	}
@@ -172,9 +182,7 @@ func (g *group) runTransaction(write *protocol.ChunkWrite) (isCommitted bool, er
 	}
 	commit := &protocol.Commit{TransactionId: begun.TransactionId, Request: write.Request}
 	for _, route := range begun.Volumes {
-		volume := g.volumes[route.VolumeId-1]
-		vote := volume.newVote(begun.TransactionId, write.Checksum)
-		vote.Signature = vote.ComputeSignature(volume.registration.DiskId, begun.ClusterId, begun.TransactionId)
+		vote := g.volumes[route.VolumeId-1].newSignedVote(begun.ClusterId, begun.TransactionId, write.Checksum)
 		commit.Votes = append(commit.Votes, vote)
 	}
 	outcome, err := router.CallCommit(ctx, commit)
@@ -203,8 +211,7 @@ func (l *metadataLoad) selectPhoto() uint64 {
 }
 
 func (l *metadataLoad) lookUpPhoto() error {
-	number := l.selectPhoto()
-	expected := l.group.library.describePhoto(number)
+	number, expected := l.group.selectOwnedPhoto(l.selectPhoto)
 	request := &protocol.LookupRequest{
 		Bucket: bucketName, Key: expected.Write.Owner.Key,
 		SupportedVersion: protocol.SupportedClusterVersion,

@@ -58,7 +58,16 @@ type resultTable struct {
 
 func (r *resultTable) addRow(columns []column) {
 	r.t.Helper()
+	r.addNamedRow("", columns)
+}
+
+// addNamedRow puts name, unless it is empty, into the first column.
+func (r *resultTable) addNamedRow(name string, columns []column) {
+	r.t.Helper()
 	var names, values, pairs []string
+	if name != "" {
+		names, values, pairs = []string{"name"}, []string{name}, []string{name}
+	}
 	for _, c := range columns {
 		value := strings.TrimSuffix(fmt.Sprintf("%.2f", c.value), ".00")
 		names, values, pairs = append(names, c.name), append(values, value), append(pairs, c.name+"="+value)

@@ -24,6 +24,9 @@ const (
 	uploadPeriodMillis    = 300_000_000_000
 )
 
+// encryptionPrefix is the algorithm and the key ID of an ingested photo's chunkcipher.Header, which a salt completes.
+var encryptionPrefix = []byte("\x01root-key\x00\x00\x00\x01")
+
 // photoRange is a range of photo numbers whose keys ascend with the number and cover the whole key space.
 type photoRange struct {
 	firstNumber, count uint64
@@ -81,6 +84,8 @@ func (p *photo) setIngested(number uint64, random *rand.PCG) {
 	// No leader has term 0. The odd factor permutes the IDs, which would otherwise compress better than real ones.
 	p.TransactionId = protocol.NewTransactionID(0, 1+uint64(uint32(number)*2654435761))
 	p.modifiedUnixMillis = int64(firstUploadUnixMillis + random.Uint64()%uploadPeriodMillis)
+	p.Write.Encryption = binary.LittleEndian.AppendUint64(
+		binary.LittleEndian.AppendUint64(slices.Clip(encryptionPrefix), random.Uint64()), random.Uint64())
 	const groupSize = volumeCount / protocol.ReplicaCount
 	p.VolumeIds = make([]protocol.VolumeID, protocol.ReplicaCount)
 	for index := range p.VolumeIds {
@@ -108,9 +113,13 @@ func (p photo) verifyLookup(actual *protocol.LookupResponse, volumes []*stubVolu
 		return fmt.Errorf("lookup of %s returned %v, expected 1 chunk with 3 replicas", p.Write.Owner.Key, actual)
 	}
 	object, chunk := actual.Object, actual.Chunks[0]
-	isCorrect := p.Write.EqualVT(&protocol.ChunkWrite{
+	actualWrite := &protocol.ChunkWrite{
 		Owner: p.Write.Owner, Size: chunk.Size, Checksum: chunk.Checksum, Headers: object.Headers, Digests: object.Digests,
-	})
+	}
+	if p.Write.Encryption != nil { // A committed photo has a random salt.
+		actualWrite.Encryption = chunk.Encryption
+	}
+	isCorrect := p.Write.EqualVT(actualWrite)
 	for index, id := range p.VolumeIds {
 		replica := chunk.Replicas[index]
 		isRepaired := volumes[id-1].isStopped.Load() && replica.VolumeId != id && replica.TransactionId > p.TransactionId

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zalvora/zalstore/internal/base/chunkcipher"
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/metadata"
@@ -32,6 +33,7 @@ var cacheMebibytes = flag.Int64("cache-mib", 16<<10, "--metadata-cache-size of T
 func TestStoreAlone(t *testing.T) {
 	g := startGroup(t, 1)
 	g.fillWithRepeatedTables(*repeatedMillions * 1_000_000)
+	dataKey := g.fetchDataKey()
 	testcluster.KillNodes(g.coordinators...)
 	defer debug.SetGCPercent(debug.SetGCPercent(25)) // As in a coordinator.
 	startTime := time.Now()
@@ -44,7 +46,7 @@ func TestStoreAlone(t *testing.T) {
 	require.Eventually(t, func() bool { return store.GetFilterCacheRatio() > 0 }, time.Hour, 10*time.Millisecond)
 	loadDuration := time.Since(startTime)
 
-	d := &storeDriver{group: g, store: store, applied: store.GetAppliedState()}
+	d := &storeDriver{group: g, store: store, dataKey: dataKey, applied: store.GetAppliedState()}
 	d.applied.Term++
 	putRate, lookupRate := d.measureRate(d.applyPuts), d.measureRate(d.lookUpPhotos)
 	collections := newLatencies()
@@ -73,6 +75,7 @@ func TestStoreAlone(t *testing.T) {
 type storeDriver struct {
 	*group
 	store   *metadata.Store
+	dataKey *chunkcipher.DataKey
 	applied consensus.AppliedState
 }
 
@@ -100,6 +103,7 @@ func (d *storeDriver) generateEntry(commands [][]byte) (entry consensus.Entry, c
 			Id: prepare.Write.Digests.Md5, DeadlineLogTime: logTime + requestDeadlineMillis, HasIdempotencyToken: true,
 			SupportedVersion: protocol.SupportedClusterVersion,
 		}
+		prepare.Write.Encryption = d.dataKey.Encrypt(nil, nil).GetHeader()
 		commit := &protocol.Commit{TransactionId: prepare.TransactionId, Request: prepare.Write.Request}
 		for _, volume := range d.volumes[rand.IntN(volumeCount-protocol.ReplicaCount):][:protocol.ReplicaCount] {
 			prepare.VolumeIds = append(prepare.VolumeIds, volume.id)

@@ -28,7 +28,7 @@ const stubCapacityBytes = 16 << 40
 var markDelay = flag.Duration("mark-delay", 0, "time that a stub volume takes to sync a mark")
 
 // stubVolume is a volume as the coordinators see it: it registers, sends heartbeats, receives decisions and is a
-// witness. It stores no replicas, and the load generator casts its votes.
+// witness. It has no disk. A metadataLoad casts its votes, and a client's content goes to stubChunks.
 type stubVolume struct {
 	id           protocol.VolumeID
 	registration *protocol.RegisterVolume
@@ -36,8 +36,17 @@ type stubVolume struct {
 	// committedCount and auditedCount are the replicas that the volume has been given, and that audits have asked for.
 	committedCount, auditedCount atomic.Uint64
 	copiedCount, markCallCount   atomic.Uint64
+	deletedCount                 atomic.Uint64
+	membership                   atomic.Pointer[protocol.Membership]
+	signer                       protocol.VoteSigner
 	isStopped                    atomic.Bool
 	isWritable                   atomic.Bool
+}
+
+func (g *group) startStubVolumes(count int) {
+	for index := range count {
+		g.volumes = append(g.volumes, g.startStubVolume(index))
+	}
 }
 
 func (g *group) startStubVolume(index int) *stubVolume {
@@ -51,6 +60,7 @@ func (g *group) startStubVolume(index int) *stubVolume {
 	}}
 	server := rpc.NewServer(slog.New(slog.DiscardHandler))
 	v.addHandlers(server)
+	v.addClientHandlers(server, &g.chunks)
 	register, err := witness.Open(vfs.Default, t.TempDir())
 	require.NoError(t, err)
 	register.Serve(server)
@@ -81,6 +91,14 @@ func (v *stubVolume) newVote(id protocol.TransactionID, checksum uint32) *protoc
 	}
 }
 
+func (v *stubVolume) newSignedVote(
+	clusterID protocol.ClusterID, id protocol.TransactionID, checksum uint32,
+) *protocol.Vote {
+	vote := v.newVote(id, checksum)
+	vote.Signature = v.signer.ComputeSignature(vote, v.registration.DiskId, clusterID, id)
+	return vote
+}
+
 func (v *stubVolume) addHandlers(server *rpc.Server) {
 	protocol.MethodApplyDecisions.HandleInline(server,
 		func(_ context.Context, _ *protocol.DecisionsRequest, _ *buffer.Buffer, reply rpc.Reply[*protocol.Empty]) {
@@ -101,11 +119,23 @@ func (v *stubVolume) addHandlers(server *rpc.Server) {
 			reply.Send(v.newVote(request.Stage.TransactionId, request.Stage.Checksum), nil)
 		})
 	protocol.MethodDeleteReplicas.Handle(server,
-		func(context.Context, *protocol.DeleteReplicasRequest) (*protocol.Empty, error) {
+		func(_ context.Context, request *protocol.DeleteReplicasRequest) (*protocol.Empty, error) {
+			v.deletedCount.Add(uint64(len(request.TransactionIds)))
 			return &protocol.Empty{}, nil
 		})
 	protocol.MethodRecordMembership.Handle(server,
-		func(context.Context, *protocol.Membership) (*protocol.Empty, error) { return &protocol.Empty{}, nil })
+		func(_ context.Context, membership *protocol.Membership) (*protocol.Empty, error) {
+			v.membership.Store(&protocol.Membership{
+				ClusterId: membership.ClusterId, Term: membership.Term, Index: membership.Index,
+				Applied: membership.Applied, Proposed: membership.Proposed, HasCellList: membership.HasCellList,
+			})
+			return &protocol.Empty{}, nil
+		})
+	protocol.MethodGetMembership.Handle(server,
+		func(context.Context, *protocol.GetMembershipRequest) (*protocol.MembershipReport, error) {
+			diskHash := protocol.HashDiskID(v.registration.DiskId)
+			return &protocol.MembershipReport{Membership: v.membership.Load(), DiskHash: diskHash}, nil
+		})
 	protocol.MethodGrantLease.Handle(server,
 		func(context.Context, *protocol.LeaseRequest) (*protocol.Empty, error) { return &protocol.Empty{}, nil })
 	protocol.MethodCheckReplicas.Handle(server,

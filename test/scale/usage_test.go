@@ -14,6 +14,7 @@ import (
 // usage is the sum of some processes' resources. maxPeakBytes is the highest RSS that any one of them has had.
 type usage struct {
 	cpuSeconds, residentBytes, maxPeakBytes, diskReadBytes, diskWrittenBytes, writeCallCount float64
+	descriptorCount                                                                          float64
 }
 
 func readUsage(t *testing.T, nodes []*testcluster.Node) (total usage) {
@@ -26,6 +27,9 @@ func readUsage(t *testing.T, nodes []*testcluster.Node) (total usage) {
 		require.NoError(t, err)
 		io, err := process.IO()
 		require.NoError(t, err)
+		descriptorCount, err := process.FileDescriptorsLen()
+		require.NoError(t, err)
+		total.descriptorCount += float64(descriptorCount)
 		total.cpuSeconds += stat.CPUTime()
 		total.residentBytes += float64(status.VmRSS)
 		total.maxPeakBytes = max(total.maxPeakBytes, float64(status.VmHWM))
