@@ -16,7 +16,7 @@ result is [R34](../docs/protocol.md#object-lock) and [the manual's page](../docs
 | A bypass header without the action | The request runs without the bypass | 403. The previous release ignored the header, and clients send it with every delete when they empty a bucket. |
 | The action `all` | Includes both new actions, and falls back to the old seven at cluster version 2 | Without the fallback, `--allow photos=all` would fail during a rolling upgrade. |
 | `rm --all-versions` | Continues past a protected version, and keeps its key's latest | Stopping at the first leaves the rest unerased. Deleting the latest would publish the protected version again. |
-| A mirror whose source gets Object Lock | Refused only at its next start | Stopping a running mirror loses more than it protects. |
+| A mirror whose source gets Object Lock | A warning, and refused only at its next start | Stopping a running mirror loses more than it protects. |
 | A checksum for the default retention | Not required | The gateway would need the bucket's setting for every put. |
 
 ## Paths that the first design missed

@@ -139,6 +139,10 @@ func (m *mirror) runTasks(ctx context.Context, file *stateFile) error {
 	}
 	group.Go(func() error { return m.maintainState(ctx, file) })
 	group.Go(func() error {
+		m.watchSourceLock(ctx)
+		return nil
+	})
+	group.Go(func() error {
 		for m.IsOnce && async.Sleep(ctx, failureCheckInterval) {
 			if err := m.backlog.findLastingFailure(failureTimeout); err != nil {
 				return err

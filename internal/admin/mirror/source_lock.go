@@ -4,15 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/bucketlisting"
+)
+
+const (
+	lockCheckInterval   = time.Minute
+	lockWarningInterval = time.Hour
 )
 
 // ErrSourceHasLock refuses a run whose destination could be taken for an equally protected copy.
 var ErrSourceHasLock = errors.New(
 	"the mirror copies no locks and no noncurrent versions; pass --skip-locks to accept that")
 
-// checkSourceLock runs only at the start, because stopping a running mirror would lose more than it protects.
+// checkSourceLock returns an error that wraps ErrSourceHasLock if the source has Object Lock without config.SkipsLocks.
 func checkSourceLock(ctx context.Context, config Config) error {
 	if config.SkipsLocks {
 		return nil
@@ -25,4 +32,15 @@ func checkSourceLock(ctx context.Context, config Config) error {
 		return fmt.Errorf("bucket %s has Object Lock: %w", config.SourceBucket, ErrSourceHasLock)
 	}
 	return nil
+}
+
+// watchSourceLock logs a lock that was enabled after the start, until ctx ends. It does not stop the run, because the
+// destination would then lack the new objects as well as their locks.
+func (m *mirror) watchSourceLock(ctx context.Context) {
+	for delay := lockCheckInterval; async.Sleep(ctx, delay); {
+		if err := checkSourceLock(ctx, m.Config); errors.Is(err, ErrSourceHasLock) {
+			m.Logger.Warn("the source has enabled Object Lock, so the next start will be refused", "error", err)
+			delay = lockWarningInterval
+		}
+	}
 }
