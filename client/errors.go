@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 
 	"github.com/zalvora/zalstore/client/internal/splitter"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -156,6 +157,9 @@ func isFromCaller(err error) bool {
 	return isFromCallback || isFromBody
 }
 
+// unknownFieldPattern matches a leader's refusal of a field that its release lacks, which has no code of its own.
+var unknownFieldPattern = regexp.MustCompile(`^field \d+ of \w+ is unknown to cluster version \d+$`)
+
 // exportError gives an internal error its public class. Every exported method returns its errors through it.
 func exportError(err error) error {
 	if err == nil {
@@ -178,6 +182,10 @@ func exportError(err error) error {
 		err = classifyError(ErrClosed, err)
 	case !describesCluster && hasCode && refusal.Message != "" && !isSourceRefusal:
 		err = refusal // Every coordinator would refuse the request, so the message names none.
+		if unknownFieldPattern.MatchString(refusal.Message) {
+			err = fmt.Errorf("the coordinators run an earlier release, which lacks a feature that this request uses: "+
+				"upgrade all nodes, and run 'zalstore cluster-version raise' (%w)", err)
+		}
 	}
 	return classifyError(class, err)
 }

@@ -3,6 +3,10 @@ package upgrade_test
 import (
 	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/client"
 )
 
 var (
@@ -29,6 +33,8 @@ func (c *mixedCluster) upgradeRollBackAndRaise(onInstalled func(release)) {
 	c.installRelease(c.current, stopGracefully, currentMember, c.Volumes[0], c.Volumes[1], currentGateway)
 	c.transferLeadership(previousMember)
 	buckets = append(buckets, c.createBucketContents("previous-leader", currentGateway, c.current))
+	require.ErrorContains(t, c.NewClient().SetBucketLock(t.Context(), "previous-leader", client.DefaultRetention{}),
+		"the coordinators run an earlier release")
 	c.workload.writeLargeObjects()
 	c.replaceVolume(c.Volumes[2], c.current)
 	c.runWithoutWorkload(c.requireEqualRows)
