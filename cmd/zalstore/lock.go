@@ -156,7 +156,7 @@ replica may be intact.`,
 			return newUsageError("--version-id is required")
 		}
 		id, path := string(c.versionID), formatObjectPath(bucket, key)
-		report, err := fsck.InspectInOwner(ctx, cells, cells[0].Client, bucket, key, id)
+		report, err := fsck.InspectOrFailFast(ctx, cells, bucket, key, id)
 		if err != nil {
 			return err
 		} else if err := report.CheckIsLost(); err != nil {

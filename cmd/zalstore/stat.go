@@ -29,7 +29,7 @@ replaced disk. The content as a whole is readable, unreachable or lost.`,
 		if err != nil {
 			return err
 		}
-		report, err := fsck.InspectInOwner(ctx, cells, cells[0].Client, bucket, key, string(versionID))
+		report, err := fsck.InspectOrFailFast(ctx, cells, bucket, key, string(versionID))
 		if err != nil {
 			return err
 		}

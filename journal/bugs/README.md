@@ -15,6 +15,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 ## Cells
 
+[fsck-misses-several-owners](fsck-misses-several-owners.md), [stat-waits-for-down-cell](stat-waits-for-down-cell.md),
 [busy-key-blocks-move](busy-key-blocks-move.md), [interrupted-addition-cannot-be-repeated](interrupted-addition-cannot-be-repeated.md),
 [move-limits-misfire](move-limits-misfire.md), [log-dump-shows-delivered-secrets](log-dump-shows-delivered-secrets.md),
 [status-probes-all-volumes-at-once](status-probes-all-volumes-at-once.md)
@@ -100,7 +101,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 [expiry-after-the-last-read-of-the-feed](expiry-after-the-last-read-of-the-feed.md), [hung-requests-delay-mirror](hung-requests-delay-mirror.md),
 [migration-misses-changes](migration-misses-changes.md), [mirror-alters-tag](mirror-alters-tag.md), [mirror-compares-only-md5](mirror-compares-only-md5.md),
-[mirror-copies-lost-delete](mirror-copies-lost-delete.md), [mirror-deletes-after-restore](mirror-deletes-after-restore.md),
+[mirror-misses-later-lock](mirror-misses-later-lock.md), [mirror-copies-lost-delete](mirror-copies-lost-delete.md), [mirror-deletes-after-restore](mirror-deletes-after-restore.md),
 [mirror-deletes-after-rollback](mirror-deletes-after-rollback.md), [mirror-dies-on-closed-output](mirror-dies-on-closed-output.md),
 [mirror-gives-up](mirror-gives-up.md), [mirror-keeps-deleted-key](mirror-keeps-deleted-key.md),
 [mirror-pending-keys-after-rollback](mirror-pending-keys-after-rollback.md), [mirror-retries-starve-listing](mirror-retries-starve-listing.md),
@@ -214,6 +215,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 ## Writes, retries and the S3 API
 
+[earlier-leader-names-field-number](earlier-leader-names-field-number.md),
 [copy-omits-version-id](copy-omits-version-id.md), [copy-onto-itself-keeps-failing](copy-onto-itself-keeps-failing.md),
 [deletes-need-the-leaders-connections](deletes-need-the-leaders-connections.md),
 [deletes-succeed-beside-silent-volumes](deletes-succeed-beside-silent-volumes.md), [empty-xml-number](empty-xml-number.md),

@@ -4,13 +4,17 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/zalvora/zalstore/internal/admin/health"
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/slot"
 )
 
+// ownerSurveyCount exceeds 1 because a slot that moves between the reads of two cells appears in both.
+const ownerSurveyCount = 3
+
 // CheckCells is CheckCluster for every cell in turn, added up. It fails if a slot has not had the same owner throughout
-// that owner's check, because some of its keys may then have been skipped.
+// that owner's check, because some of its keys may then have been skipped. Slots with several owners are a problem.
 func CheckCells(ctx context.Context, cells operator.CellList, options Options) (*Result, error) {
 	if len(cells) == 1 {
 		return CheckCluster(ctx, cells[0].Client, options)
@@ -19,6 +23,15 @@ func CheckCells(ctx context.Context, cells operator.CellList, options Options) (
 		return nil, err
 	}
 	total, unchecked := &Result{IsDeep: options.IsDeep, Problems: []Problem{}}, slot.NewFullSet()
+	shared, err := findSharedSlots(ctx, cells)
+	if err != nil {
+		return nil, err
+	}
+	if !shared.IsEmpty() {
+		total.addProblem(Problem{
+			Kind: ProblemSeveralOwners, Detail: fmt.Sprintf("several cells own the slots %.100s: stop all writes", shared),
+		})
+	}
 	for _, cell := range cells {
 		cellOptions := options
 		cellOptions.OnProgress = func(message string) { options.OnProgress(fmt.Sprintf("cell %d: %s", cell.Number, message)) }
@@ -33,6 +46,24 @@ func CheckCells(ctx context.Context, cells operator.CellList, options Options) (
 		return nil, fmt.Errorf("the check is incomplete: the slots %v have moved meanwhile, or have no owner", unchecked)
 	}
 	return total, nil
+}
+
+// findSharedSlots returns the slots that several cells own in each of ownerSurveyCount surveys.
+func findSharedSlots(ctx context.Context, cells operator.CellList) (slot.Set, error) {
+	shared := slot.NewFullSet()
+	for count := 0; count < ownerSurveyCount && !shared.IsEmpty(); count++ {
+		var reports []health.CellReport
+		for _, cell := range cells {
+			view, err := cell.Router.FetchLeaderView(ctx)
+			if err != nil {
+				return slot.Set{}, fmt.Errorf("cell %d: %w", cell.Number, err)
+			}
+			reports = append(reports, health.NewCellReport(cell.Number, view, nil))
+		}
+		_, surveyed := health.FindMisownedSlots(reports)
+		shared = shared.Intersect(surveyed)
+	}
+	return shared, nil
 }
 
 // addCell adds the result of one cell to r.

@@ -34,6 +34,8 @@ const (
 	ProblemOrphan         ProblemKind = "orphan"
 	// ProblemUncheckedVolume means that a volume could not be searched for orphans.
 	ProblemUncheckedVolume ProblemKind = "unchecked-volume"
+	// ProblemSeveralOwners means that several cells serve the same slots, so a key can have two histories.
+	ProblemSeveralOwners ProblemKind = "several-owners"
 )
 
 // Problem is one finding.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
 )
 
 // FindUploadVersions returns, for each of owners, the version whose content is its upload, or nil. It asks the cell
@@ -66,6 +67,26 @@ func (r *ReplicaReader) ListChunks(ctx context.Context, owner *protocol.Owner) (
 		return nil
 	})
 	return chunks, err
+}
+
+// InspectOrFailFast is InspectInOwner for a single key. Like a get, it waits only protocol.UnavailableTimeout for a
+// cell that is down, instead of callTimeout.
+func InspectOrFailFast(
+	ctx context.Context, cells operator.CellList, bucket, key, versionID string,
+) (*ObjectReport, error) {
+	var owner *operator.Client
+	err := cells.CallOwner(ctx, cells[0].Client, func(admin *operator.Client) error {
+		owner = admin
+		_, err := routing.CallAny(ctx, admin.Router, protocol.MethodGetInventory, &protocol.GetInventoryRequest{
+			Owners:        []*protocol.Owner{{Bucket: bucket, Key: key, VersionId: versionID}},
+			MaxEntryBytes: 1, SupportedVersion: protocol.SupportedClusterVersion,
+		})
+		return err
+	})
+	if protocol.GetCode(err) == protocol.Code_UNAVAILABLE {
+		return nil, err
+	}
+	return InspectInOwner(ctx, cells, owner, bucket, key, versionID)
 }
 
 // InspectInOwner is InspectVersion in the cell that owns the key. It begins with first, one of cells.

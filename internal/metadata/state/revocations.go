@@ -50,7 +50,7 @@ func (m *Machine) checkIsRevocable(id string) *protocol.Outcome {
 	return nil
 }
 
-// needsTombstone reports whether the revocation of id is recorded. Only another cell can have a key that this one lacks.
+// needsTombstone reports whether the revocation of id is recorded. Without other cells, an absent key needs none.
 func (m *Machine) needsTombstone(id string) bool {
 	return m.cells.HasCellList() || m.state.ClusterVersion >= protocol.ClusterVersion3 &&
 		m.cells.RevokedCount < maxTombstonesWithoutCellList && m.hasAccessKey(id)
