@@ -21,6 +21,8 @@ The gateway treats a session as a copy of its parent's key with another signing 
 therefore needed no change. `hasAccess` took the object's key as a new parameter, so the compiler listed every check.
 
 Nothing is stored, so the feature needs no cluster version. A gateway of the previous release does not know the temporary key's ID, and refuses it.
+Refusing `AssumeRole` until the raise was considered and rejected. The old gateway grants nothing, no application of the previous release uses the call, and
+a refusal would also apply while all gateways are upgraded and the operator only keeps the rollback open.
 
 ## Cases that reading found
 

@@ -23,6 +23,7 @@ out their clients. A client accepts them unless one of its addresses is silent a
 | `init` chooses the cluster's ID | Coordinators that form again on empty disks would reuse the ID, and the old volumes would take them for their cluster (R7). |
 | `init` chooses an alias that the founder records | `init` already generates a new secret, so clusters share one only through copied files, which have the alias too. A founder that runs 33daf671, or without that file, would lock out every client. |
 | remembering the first cluster on disk | A new client has no such record, and a Go client has no directory. |
+| refusing every coordinator that reports no deployment ID | It locks out the clients of coordinators that are started with flags, are rolled back to 33daf671, or have not restarted since the ID was added. A foreign cluster without an ID sends the same view. |
 
 **Tests.** `routing.TestPinnedRouterTakesNoForeignClusterAtMostOfItsAddresses`, `TestRouterWithADeploymentIDTakesNoForeignClusterAtMostOfItsAddresses`,
 `TestPinnedClientFollowsRestoresButNoOtherCluster` and `TestManifestPinsTheClusterID`.
