@@ -17,6 +17,8 @@ from .nodes import Node, Process, apply_firewall_rules
 
 PARTITION_SECONDS = (6, 12)
 MAX_MONOTONIC_STEP_SECONDS = 40 * 86_400
+# A run fails unless it has injected each of these.
+FAULT_KINDS = ["SIGKILL", "SIGSTOP", "partition", "power-loss", "wrong-clock", "damaged-disk", "old-disk", "empty-disk"]
 
 # Each stage of a fault yields the seconds until its next stage.
 Stages = Iterator[float]
@@ -92,7 +94,7 @@ class Injector:
         def run_stages() -> Stages:
             number = self.generator.choice([signal.SIGKILL, signal.SIGSTOP])
             process.send_signal(number)
-            self.cluster.record_event(f"{number.name} {process.name}")
+            self.cluster.record_fault(number.name, process.name)
             yield self.generator.uniform(0, MAX_OUTAGE_SECONDS)
             if number == signal.SIGSTOP:
                 process.send_signal(signal.SIGCONT)
@@ -118,7 +120,7 @@ class Injector:
         def run_stages() -> Stages:
             if paused_node:
                 paused_node.send_signal(signal.SIGSTOP)
-            self.cluster.record_event(f"partition {table} {direction} {sorted(inner_hosts)} {sorted(outer_hosts)}")
+            self.cluster.record_fault("partition", f"{table} {direction} {sorted(inner_hosts)} {sorted(outer_hosts)}")
             apply_firewall_rules(nodes, receivers, rules)
             if paused_node:
                 paused_node.send_signal(signal.SIGCONT)
@@ -137,7 +139,7 @@ class Injector:
         def run_stages() -> Stages:
             for node in nodes:
                 node.send_signal(signal.SIGKILL)
-            self.cluster.record_event(f"power-loss {names}")
+            self.cluster.record_fault("power-loss", names)
             for node in nodes:
                 node.shut_down_disk()
             yield self.generator.uniform(0, MAX_OUTAGE_SECONDS)
@@ -151,7 +153,7 @@ class Injector:
             return False
         kind = self.generator.choices(["damaged-disk", "empty-disk", "old-disk"], [6, 1, 6 * may_revert])[0]
         if kind == "old-disk":
-            self.cluster.record_event(f"{kind if node.old_copy.exists() else 'copied-disk'} {node.name}")
+            self.cluster.record_fault(kind if node.old_copy.exists() else "copied-disk", node.name)
             return self.begin_fault([node], run_concurrently(copy_or_revert_disk, [node]))
         stops_node = self.generator.random() < 0.5
         if stops_node:
@@ -161,7 +163,7 @@ class Injector:
             details += disk_faults.damage_files(node.data_directory, self.generator)
         else:
             disk_faults.delete_directory(node.data_directory)
-        self.cluster.record_event(f"{kind} {node.name} {', '.join(details)}")
+        self.cluster.record_fault(kind, f"{node.name} {', '.join(details)}")
         if stops_node:
             node.start_process()
         return True
@@ -172,5 +174,6 @@ class Injector:
             offset = min(offset, MAX_GATEWAY_OFFSET_SECONDS)
         monotonic_step = min(offset, MAX_MONOTONIC_STEP_SECONDS)
         offset, monotonic_step = self.generator.choice([(-offset, 0), (offset, 0), (offset, monotonic_step)])
-        self.cluster.record_event(f"clock {node.name} wall={offset:+} monotonic_step={monotonic_step}")
+        kind = "wrong-clock" if offset else "right-clock"
+        self.cluster.record_fault(kind, f"{node.name} wall={offset:+} monotonic_step={monotonic_step}")
         node.set_clock_offset(offset, monotonic_step)

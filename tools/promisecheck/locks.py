@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 from botocore.exceptions import BotoCoreError, ClientError
 
 from .cluster import Cluster
-from .objects import Endpoint, Snapshot, check_equality, create_client
+from .objects import Content, Endpoint, Snapshot, check_equality, create_client
 
 BUCKET = "locked"
 REQUEST_INTERVAL_SECONDS = 0.1
@@ -37,6 +37,12 @@ class StoredVersion(NamedTuple):
 
 def create_retention(mode: str, duration: timedelta) -> dict[str, Any]:
     return {"Mode": mode, "RetainUntilDate": datetime.now(UTC) + duration}
+
+
+def is_protected(content: Content, protection: str) -> bool:
+    """Return whether content has protection, which for a retention includes that its date has not passed."""
+    end_dates = [datetime.fromisoformat(value) for value in content.lock if value[0].isdigit()]
+    return protection in content.lock and (protection == "ON" or any(date > datetime.now(UTC) for date in end_dates))
 
 
 class LockWorkload:
@@ -125,7 +131,7 @@ class LockWorkload:
         contents = {(name.key, name.version_id): content for name, content in snapshot.items() if name.bucket == BUCKET}
         expected = {version: (version.sha256, True) for version in self.protections}
         actual = {
-            version: (content.sha256, protection in content.lock)
+            version: (content.sha256, is_protected(content, protection))
             for version, protection in self.protections.items()
             if (content := contents.get(version[:2]))
         }

@@ -13,7 +13,8 @@ from pathlib import Path
 
 from machines.nodes import wait_until
 
-SUBNET = "10.77.0"
+# This range is reserved for benchmarks (RFC 2544).
+SUBNET = "198.18.0"
 DRIVER_HOST = f"{SUBNET}.1"
 MAX_HOST_NUMBER = 130
 METRICS_PORT = 9900

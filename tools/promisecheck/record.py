@@ -17,10 +17,15 @@ class Record:
     def __init__(self, directory: Path, binary: Path) -> None:
         self.directory, self.binary = directory, binary
         self.failures: list[str] = []
+        self.fault_counts: Counter[str] = Counter()
 
     def record_event(self, message: str) -> None:
         with open(self.directory / "events.txt", "a") as events:
             print(f"{time.time():.3f} {time.strftime('%T')} load={os.getloadavg()[0]:.0f} {message}", file=events)
+
+    def record_fault(self, kind: str, details: str) -> None:
+        self.fault_counts[kind] += 1
+        self.record_event(f"{kind} {details}")
 
     def record_check(self, has_passed: bool, description: str) -> None:
         message = f"{'PASS' if has_passed else 'FAIL'}: {description}"

@@ -50,10 +50,12 @@ def create_buckets(endpoint: Endpoint) -> dict[tuple[str, str], Content]:
 
 def restore_cell(cluster: Cluster, cell: Cell) -> str:
     """Follow steps 1 to 3 of "Restore one of several cells", and return the cell's new cluster ID."""
+    # The manual defines the latest backup only among the names with one cell and cluster ID.
+    name_pattern = f"cell-{cell.number}-{cell.get_status()['cluster_id']}-*.zbak"
     for node in cell.coordinators:
         node.stop_process()
         delete_directory(node.data_directory)
-    first, latest_backup = cell.coordinators[0], max(Path(BACKUP_DIRECTORY).glob(f"cell-{cell.number}-*.zbak"))
+    first, latest_backup = cell.coordinators[0], max(Path(BACKUP_DIRECTORY).glob(name_pattern))
     flags = [f"--data-dir={first.data_directory}", f"--advertise={first.address}", "--yes", "--json"]
     cluster_id: str = json.loads(cell.run_command("restore", str(latest_backup), *flags))["cluster_id"]
     for node in cell.coordinators:

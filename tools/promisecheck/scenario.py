@@ -11,10 +11,11 @@ from pathlib import Path
 
 from machines.nodes import wait_until
 
-from . import conversions, locks, restore
+from . import conversions, locks, probes, restore
 from .background import BackgroundTask
 from .cell import CELL_SIZES
 from .cluster import Cluster
+from .faults import FAULT_KINDS
 from .moves import SlotMover
 from .nodes import Process
 from .notifications import Webhook
@@ -104,6 +105,7 @@ def run_scenario(cluster: Cluster, options: argparse.Namespace) -> None:
     workload, prefixes = start_workload(cluster, options)
     deadline, mirrored_buckets = time.monotonic() + options.seconds, list(prefixes)[1:]
     destination_process, destination = start_mirrors(cluster, mirrored_buckets)
+    probe_workload = probes.ProbeWorkload(cluster, source)
     try:
         time.sleep(options.seconds / 60)
         upgrade_cluster(cluster, options.binary, options.seed)
@@ -125,10 +127,14 @@ def run_scenario(cluster: Cluster, options: argparse.Namespace) -> None:
         run_periods(mover, watcher, options, deadline)
         lock_requests.stop_task()
     finally:
+        probe_workload.stop_tasks()
         workload.send_signal(signal.SIGINT)
         cluster.record_check(workload.wait(4 * RECOVERY_TIMEOUT_SECONDS) == 0, "historycheck; see historycheck.log")
     backups.stop_task()
     watcher.stop_tasks()
+    cluster.record_counts("faults", cluster.fault_counts, FAULT_KINDS)
+    probe_workload.check_outages()
+    probe_workload.check_versions()
     watcher.check_races()
     lock_workload.check_races()
     mover.check_moves()
@@ -136,13 +142,15 @@ def run_scenario(cluster: Cluster, options: argparse.Namespace) -> None:
     cluster.record_check(cluster.try_command("fsck", "--deep").returncode == 0, "deep fsck of all cells")
 
     conversions.wait_until_converted(source, restore.BUCKETS)
-    snapshot = read_snapshot(source, [*prefixes, *restore.BUCKETS, locks.BUCKET])
+    snapshot = read_snapshot(source, [*prefixes, *restore.BUCKETS, locks.BUCKET, probes.BUCKET])
     lock_workload.check_versions(snapshot)
     check_mirrors(cluster, destination, mirrored_buckets, snapshot)
     kept_objects = select_current_objects(snapshot, restore.BUCKETS)
     check_equality(cluster, "objects from before the upgrade", first_objects, kept_objects)
     check_equality(cluster, "their version IDs and dates", first_dates, list_dates(source, restore.BUCKETS))
     restore.check_restore(mover, webhook, cluster.cells[options.seed % len(cluster.cells)], source, snapshot)
+    names = [node.name for node in cluster.list_nodes() if not node.is_running()]
+    cluster.record_check(not names, f"nodes that have exited after the last fault: {names}")
 
 
 def check_logs(cluster: Cluster) -> None:
