@@ -19,6 +19,7 @@ var (
 )
 
 // BenchmarkFailover stops the leader or a volume at a fraction of the measured capacity. Every get reads a volume.
+// The control no-fault shows which figures the load causes by itself.
 func BenchmarkFailover(b *testing.B) {
 	tcp.GrowDescriptorTable()
 	options := scenarioOptions{
@@ -28,6 +29,9 @@ func BenchmarkFailover(b *testing.B) {
 			}
 		},
 	}
+	b.Run("no-fault", func(b *testing.B) {
+		startScenario(b, options).measureFailover(outageFault{inject: func(*node) {}}, func() *node { return nil })
+	})
 	b.Run("leader", func(b *testing.B) {
 		runForOutageFaults(b, options, func(s *scenario, fault outageFault) { s.measureFailover(fault, s.WaitForLeader) })
 	})

@@ -36,6 +36,8 @@ var zoneRoundTrip = flag.Duration("zone-round-trip", 2*time.Millisecond, "delay 
 
 // BenchmarkZoneOutage loses one of 3 zones at 60% of the capacity, and brings it back. The other two gateways take
 // its load. It creates network interfaces, so it runs only as root in a namespace: go test -exec 'unshare --net'.
+//
+// Its phases are the second half of the outage, the return of the zone's nodes, and the rejoin of its gateway.
 func BenchmarkZoneOutage(b *testing.B) {
 	requireEmptyNetworkNamespace(b)
 	runCommand(b, "ip link set lo up")
@@ -156,7 +158,9 @@ func (s *zoneScenario) measureOutage(hitsLeader, losesPower bool) {
 
 	load.waitForEnd()
 	load.reportFault(faultTime, zoneOutageDuration)
-	load.reportP99(returnTime, zoneReturnDuration, "return")
+	load.reportP99(returnTime.Add(-zoneOutageDuration/2), zoneOutageDuration/2, "outage")
+	load.reportP99(returnTime, zoneReturnDuration/2, "return")
+	load.reportP99(returnTime.Add(zoneReturnDuration/2), zoneReturnDuration/2, "rejoin")
 	load.verifyResults()
 	s.MustRun("status", "--wait", testcluster.WaitTimeout.String())
 }
