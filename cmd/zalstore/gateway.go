@@ -94,11 +94,12 @@ that 'zalstore bucket policy' allows.`,
 				return err
 			}
 			defer probe.Close()
-			if config.Poller, err = scheduling.NewPoller(); err != nil {
+			poller, err := scheduling.NewPoller()
+			if err != nil {
 				return err
 			}
-			defer config.Poller.Close()
-			defer scheduling.EnableYielding(config.Poller)()
+			defer poller.Close()
+			defer scheduling.EnableYielding(poller)()
 			clientConfig.GetSchedulingDelay = probe.GetDelay
 			installClientFaults(&clientConfig, environment.network)
 			if config.Client, err = client.New(clientConfig); err != nil {

@@ -16,7 +16,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/base/scheduling"
 	"github.com/zalvora/zalstore/internal/base/tcp"
 	"github.com/zalvora/zalstore/internal/gateway/http1"
 	"github.com/zalvora/zalstore/internal/gateway/socket"
@@ -71,8 +70,6 @@ type Config struct {
 	WriteThroughLog func(writeRecords func()) error
 	// IsDraining reports whether the context of Run is about to end. Connections are then not kept alive.
 	IsDraining func() bool
-	// Poller, if not nil, makes a backlog wait in a scheduling.StartQueue while the process is short of CPU.
-	Poller *scheduling.Poller
 }
 
 func (c *Config) setDefaults() {
@@ -131,7 +128,6 @@ func Run(ctx context.Context, config Config) error {
 		Logger:              config.Logger,
 		FormatRefusalHeader: func() string { return requestIDHeader + ": " + newRequestID() },
 		IsDraining:          config.IsDraining,
-		WaitForStart:        newStartFunction(ctx, config.Poller),
 	}
 
 	var background sync.WaitGroup

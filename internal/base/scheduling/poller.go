@@ -1,25 +1,20 @@
 // Package scheduling orders the work of a process that is short of CPU (journal/gateway-scheduling.md).
 //
 // The Go runtime polls the network only when it has no runnable goroutine, or every 10 ms, and it has no priorities.
-// Each step of a request therefore waits for all other runnable work. This package postpones two kinds of work until
-// the next poll, so that the replies for the requests in progress go first: long computations, and new requests.
+// Each step of a request therefore waits for all other runnable work. This package postpones long computations until
+// the next poll, so that the replies for the requests in progress go first.
 package scheduling
 
 import (
 	"fmt"
 	"os"
-	"sync"
 	"syscall"
 )
 
-// Poller lets goroutines wait for the runtime's next poll of the network. It is safe for concurrent use.
+// Poller lets one goroutine at a time wait for the runtime's next poll of the network. Close may be concurrent.
 type Poller struct {
 	reader, writer *os.File
 	rawReader      syscall.RawConn
-
-	mutex sync.Mutex
-	// pollDone is nil while no byte is in the pipe.
-	pollDone chan struct{}
 }
 
 // NewPoller returns a poller, which the caller must close. It cannot be used inside a synctest bubble.
@@ -33,28 +28,10 @@ func NewPoller() (*Poller, error) {
 }
 
 // WaitForPoll returns after the runtime has polled the network, which takes microseconds in an idle process.
-// Concurrent callers share one poll. After Close, it returns at once.
+// After Close, it returns at once.
 func (p *Poller) WaitForPoll() {
-	p.mutex.Lock()
-	if pollDone := p.pollDone; pollDone != nil {
-		p.mutex.Unlock()
-		<-pollDone
-		return
-	}
-	p.pollDone = make(chan struct{})
-	p.mutex.Unlock()
-
-	p.sendAndReceiveByte()
-
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	close(p.pollDone)
-	p.pollDone = nil
-}
-
-// sendAndReceiveByte writes inside RawConn.Read, because File.Read would find the byte without a poll. It ignores
-// errors, which occur only after Close.
-func (p *Poller) sendAndReceiveByte() {
+	// The write is inside RawConn.Read, because File.Read would find the byte without a poll. Errors occur only after
+	// Close.
 	var token [1]byte
 	isSent := false
 	_ = p.rawReader.Read(func(descriptor uintptr) (isDone bool) {

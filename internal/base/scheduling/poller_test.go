@@ -3,7 +3,6 @@ package scheduling
 import (
 	"os"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -43,20 +42,18 @@ func TestWaitForPollRunsTheReaderOfAReadyDescriptor(t *testing.T) {
 	require.Greater(t, promptCount, iterationCount/2)
 }
 
-func TestCloseEndsConcurrentWaitsForPolls(t *testing.T) {
+func TestCloseEndsAConcurrentWaitForAPoll(t *testing.T) {
 	poller, err := NewPoller()
 	require.NoError(t, err)
-	var callers sync.WaitGroup
-	var returnCount atomic.Int64
-	for range 8 {
-		callers.Go(func() {
-			for range 1000 {
-				if poller.WaitForPoll(); returnCount.Add(1) == 4000 {
-					poller.Close()
-				}
-			}
-		})
+	var isClosed atomic.Bool
+	go func() {
+		poller.Close()
+		isClosed.Store(true)
+	}()
+	for !isClosed.Load() {
+		poller.WaitForPoll()
 	}
-	callers.Wait()
-	require.EqualValues(t, 8000, returnCount.Load())
+	poller.WaitForPoll()
+	_, err = poller.writer.WriteString("x")
+	require.ErrorIs(t, err, os.ErrClosed)
 }

@@ -85,10 +85,6 @@ func (c *connection) serveRequests(acceptContext, ctx context.Context) {
 	}()
 
 	for timeout := c.server.HeaderTimeout; c.waitForRequest(timeout); timeout = c.server.IdleTimeout {
-		if c.server.WaitForStart != nil {
-			input, _ := c.reader.Peek(c.reader.Buffered()) // Buffered bytes cause no error.
-			c.server.WaitForStart(input)
-		}
 		if !c.serveRequest(ctx) {
 			return
 		}

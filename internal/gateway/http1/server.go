@@ -37,8 +37,6 @@ type Server struct {
 	// IsDraining reports whether a shutdown is imminent. Each response then announces the close of its connection, so
 	// that no client sends a request on a connection that the shutdown is closing.
 	IsDraining func() bool
-	// WaitForStart, if it is set, may delay a request before it is parsed. input holds the bytes that have been read.
-	WaitForStart func(input []byte)
 	// MaxConnections, if not 0, bounds the connections. A further one replaces another, or is closed at once if all are
 	// under ProtectConnection. While those that have been under it are near the limit, none is kept alive.
 	MaxConnections int64
