@@ -35,8 +35,8 @@ func (b *lifecyclePageBuilder) addTransition(owner *protocol.Owner, version *sch
 	b.page.Transitions = append(b.page.Transitions, due)
 }
 
-// ListReplicatedChunks returns the chunks of due that have yet to be converted, without those below
-// protocol.MinStripedChunkBytes. It returns none if the upload of due has been replaced.
+// ListReplicatedChunks returns the chunks of due that have yet to be converted. That includes the smallest, whose
+// replicas would survive fewer losses than the other chunks. It returns none if the upload of due has been replaced.
 func (s *Store) ListReplicatedChunks(due DueTransition) ([]*ReplicatedChunk, error) {
 	if due.Chunk != nil {
 		return []*ReplicatedChunk{due.Chunk}, nil
@@ -48,7 +48,7 @@ func (s *Store) ListReplicatedChunks(due DueTransition) ([]*ReplicatedChunk, err
 		}
 		for _, partID := range upload.PartIds {
 			for key, value := range schema.ScanPrefix(r, schema.MakeChunkPrefix(due.UploadID, partID)) {
-				if chunk, _ := schema.DecodeChunk(r, key, value); !chunk.IsStripe() && chunk.Size >= protocol.MinStripedChunkBytes {
+				if chunk, _ := schema.DecodeChunk(r, key, value); !chunk.IsStripe() && chunk.Size > 0 {
 					owner := schema.ParseOwnerKey(key)
 					owner.Bucket, owner.Key = due.Owner.Bucket, due.Owner.Key
 					chunks = append(chunks, newReplicatedChunk(owner, &chunk))

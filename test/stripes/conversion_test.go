@@ -65,7 +65,7 @@ func TestRangesOfVideoAndItsSmallLastChunk(t *testing.T) {
 	runWithVolumes(t, 12, 12, func(t *testing.T, f *fixture) {
 		f.putObject("video", protocol.MaxChunkBytes+1000)
 		f.putObject("thumbnail", protocol.MinStripedChunkBytes-1)
-		f.convert(1)
+		f.convert(2)
 		f.freeReplicas()
 		f.requireIntact()
 		nodes, readCounts := f.listFragmentNodes("video"), make([]atomic.Int64, 11)
