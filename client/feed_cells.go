@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -59,13 +60,20 @@ func hasSameCells(left, right *cellMap) bool {
 	})
 }
 
-// compareCellFeeds returns an error if the answers are from before and after a hand-over or a change of the feed.
+// compareCellFeeds returns an error if the answers are from before and after a hand-over or a change of the feed,
+// or if a cell is missing from them.
 func compareCellFeeds(feeds []cellFeed) error {
 	var unreadableSlots [][]byte
 	for _, feed := range feeds {
 		first, other := feeds[0].response, feed.response
 		if other.ResumeRevision != first.ResumeRevision || other.Feed.GetSharedID() != first.Feed.GetSharedID() {
 			return errors.New("the cells have answered for different feeds")
+		}
+		// A cell that has taken back all slots covers them alone, but the earlier events of its keys are in another.
+		for _, barrier := range other.Feed.GetEndBarriers() {
+			if !slices.ContainsFunc(feeds, func(source cellFeed) bool { return source.number == barrier.Cell }) {
+				return fmt.Errorf("the feed of cell %d continues that of the unknown cell %d", feed.number, barrier.Cell)
+			}
 		}
 		unreadableSlots = append(unreadableSlots, other.UnreadableSlots)
 	}

@@ -81,7 +81,7 @@ func (m *mirror) followFeed(ctx context.Context) error {
 				return err
 			}
 		}
-		if page.RemainingCount > 0 {
+		if page.RemainingCount > 0 && len(page.Events) > 0 {
 			readTime = page.Events[len(page.Events)-1].Time
 		}
 		m.backlog.updatePosition(func(position *state) { position.Cursor, position.CursorTime = page.Cursor, readTime })
