@@ -230,6 +230,84 @@ func TestOnlyALostVersionIsDiscarded(t *testing.T) {
 	})
 }
 
+// A backup has the former replicas of its stripes, which the version's later removal has freed too.
+func TestLostVersionWithFormerReplicasIsDiscarded(t *testing.T) {
+	runWithVolumes(t, 2, 8, func(t *testing.T, f *fixture) {
+		ctx := t.Context()
+		require.NoError(t, f.cluster.AddCell(t, 1))
+		f.enableLock(client.DefaultRetention{Mode: client.RetentionGovernance, Years: 1})
+		version := f.putLocked("photo", strings.Repeat("content", 100_000), client.ObjectLock{})
+		require.NoError(t, f.cluster.Cells[0].SetTransitionRule(ctx, bucket))
+		f.waitUntilStriped(0, version.Key)
+		path := f.createBackup(0)
+		require.NoError(t, f.deleteWithBypass(version))
+		time.Sleep(5 * deletionGrace)
+
+		f.restoreBackup(0, path)
+		f.reconcileCells()
+		require.NoError(t, fsck.DiscardLostVersion(ctx, f.cells[0].Client, bucket, version.Key, string(version.VersionID)))
+		require.Empty(t, f.listLocks())
+	})
+}
+
+func TestVersionWithAnIntactFormerReplicaIsNotDiscarded(t *testing.T) {
+	runWithVolumes(t, 1, 8, func(t *testing.T, f *fixture) {
+		ctx, admin, cluster := t.Context(), f.cells[0].Client, f.cluster.Cells[0]
+		f.enableLock(client.DefaultRetention{Mode: client.RetentionCompliance, Years: 1})
+		version := f.putLocked("photo", strings.Repeat("content", 100_000), client.ObjectLock{})
+		require.NoError(t, cluster.SetTransitionRule(ctx, bucket))
+		f.waitUntilStriped(0, version.Key)
+		report, err := fsck.InspectObject(ctx, admin, bucket, version.Key)
+		require.NoError(t, err)
+		for _, fragment := range report.Chunks[0].Replicas {
+			id, err := protocol.ParseTransactionID(fragment.Transaction)
+			require.NoError(t, err)
+			require.NoError(t, cluster.LoseReplicas(fragment.Address, id))
+		}
+		require.ErrorContains(t, fsck.DiscardLostVersion(ctx, admin, bucket, version.Key, report.VersionID), "is readable")
+	})
+}
+
+func TestReinstatementReportsALockThatItHasNotSet(t *testing.T) {
+	runWithCells(t, 2, func(t *testing.T, f *fixture) {
+		ctx := t.Context()
+		f.enableLock(client.DefaultRetention{})
+		f.putLocked("same", "content", client.ObjectLock{})
+		path := f.createBackup(0)
+		f.putLocked("same", "content", client.ObjectLock{HasLegalHold: true})
+		f.putLocked("new", "content", client.ObjectLock{HasLegalHold: true})
+		f.restoreBackup(0, path)
+		f.reconcileCells()
+		entries := map[string]retained.Entry{}
+		_, err := f.getRestoredCell(0).Recover(ctx, nil, func(entry retained.Entry) error {
+			entries[entry.Key] = entry
+			return nil
+		})
+		require.NoError(t, err)
+		reinstate := func(key string, lock client.ObjectLock) (refusal error) {
+			entry := entries[key]
+			entry.Lock.ObjectLock = lock
+			plan, err := retained.NewReinstatement([]retained.Entry{entry})
+			require.NoError(t, err)
+			_, err = f.getRestoredCell(0).Reinstate(ctx, plan, func(err error) { refusal = err })
+			require.NoError(t, err)
+			return refusal
+		}
+		hold := client.ObjectLock{HasLegalHold: true}
+
+		require.ErrorContains(t, reinstate("same", client.ObjectLock{Retention: newCompliance(-time.Hour)}), "not the lock")
+		for range 2 {
+			require.NoError(t, reinstate("same", hold))
+		}
+		current, err := f.store.Head(ctx, bucket, "same")
+		require.NoError(t, err)
+		require.Equal(t, hold, current.Lock)
+
+		require.NoError(t, reinstate("new", client.ObjectLock{}))
+		require.ErrorContains(t, reinstate("new", hold), "not the lock")
+	})
+}
+
 func TestConversionAndTagsKeepTheLock(t *testing.T) {
 	runWithVolumes(t, 1, 8, func(t *testing.T, f *fixture) {
 		ctx, lock := t.Context(), client.ObjectLock{Retention: newCompliance(time.Hour)}

@@ -2,8 +2,10 @@ package retained
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -53,6 +55,26 @@ func (c Cluster) selectLock(ctx context.Context, entry Entry) (client.ObjectLock
 		lock.Retention = current.Lock.Retention
 	}
 	return lock, err
+}
+
+var errLockMissing = errors.New("it has the content but not the lock of its line; set that with 'zalstore lock'")
+
+// checkHasLock returns errLockMissing unless the current version of entry's key has at least the lock of entry.
+func (c Cluster) checkHasLock(ctx context.Context, entry Entry) error {
+	expected := entry.Lock.ObjectLock
+	if expected.Retention.Mode == client.RetentionNone && !expected.HasLegalHold {
+		return nil
+	}
+	current, err := c.findObject(ctx, entry.getName(), "")
+	if current == nil || current.ETag != entry.ETag {
+		return cmp.Or(err, errLockMissing)
+	}
+	actual := current.Lock
+	if expected.HasLegalHold && !actual.HasLegalHold || actual.Retention.Until.Before(expected.Retention.Until) ||
+		expected.Retention.Mode == client.RetentionCompliance && actual.Retention.Mode != client.RetentionCompliance {
+		return errLockMissing
+	}
+	return nil
 }
 
 // checkLockUnchanged returns errHeadersChanged unless selectLock still returns expected.

@@ -113,13 +113,21 @@ func (c Cluster) moveObject(ctx context.Context, source objectName, entry Entry,
 		errors.Is(err, client.ErrUnreadable), errors.Is(err, client.ErrInvalidArgument), errors.Is(err, errWrongETag):
 		// An earlier run may have made the copy.
 		isMoved, checkErr := c.isReinstated(ctx, entry)
+		if isMoved && !errors.Is(err, errWrongETag) {
+			if lockErr := c.checkHasLock(ctx, entry); errors.Is(lockErr, errLockMissing) {
+				// If the key had this content before, the line may not have taken effect, and can be corrected.
+				isMoved, err = entry.ETag != entry.CurrentETag, fmt.Errorf("%w: %w", lockErr, err)
+			} else if lockErr != nil {
+				return nil, lockErr
+			}
+		}
 		// The key has been written since the recovery, so a delete could make the entry's condition hold again.
 		if isMoved && !errors.Is(err, errWrongETag) || errors.Is(err, client.ErrPreconditionFailed) {
 			if markErr := c.createMarker(ctx, marker); markErr != nil && !errors.Is(markErr, errMarked) {
 				return nil, markErr
 			}
 		}
-		if !isMoved || errors.Is(err, errWrongETag) {
+		if !isMoved || errors.Is(err, errWrongETag) || errors.Is(err, errLockMissing) {
 			return err, checkErr
 		}
 	case err != nil:

@@ -11,7 +11,7 @@ import (
 
 // formatVersions holds the format version, which covers the keys and values of every table, by cluster version.
 // Until a cluster version is released, each change of its rules takes the next unused format version.
-var formatVersions = [protocol.SupportedClusterVersion + 1]uint32{3, 4, 5, 17}
+var formatVersions = [protocol.SupportedClusterVersion + 1]uint32{3, 4, 5, 18}
 
 // GetFormatVersion returns the format of a store at a supported cluster version. Earlier releases refuse it.
 func GetFormatVersion(version protocol.ClusterVersion) uint32 {

@@ -9,6 +9,9 @@ import (
 
 // discardLostVersion lets an operator remove a protected version that has no content left to protect (R34). It would
 // otherwise block the release of retained replicas, the move of its slot and the removal of its volumes.
+//
+// No row records damage of a former replica, so only the sender can check those (fsck.DiscardLostVersion). That check
+// stays valid, because a stripe never gains one.
 func (m *Machine) discardLostVersion(discard *protocol.DiscardLostVersion) *protocol.Outcome {
 	name := ObjectName{discard.Bucket, discard.Key}
 	if refusal := cmp.Or(m.checkWritable(name), m.checkHasLock(name.Bucket)); refusal != nil {
@@ -23,8 +26,7 @@ func (m *Machine) discardLostVersion(discard *protocol.DiscardLostVersion) *prot
 	if version.Kind == schema.ObjectUploaded {
 		chunk, hasChunk = m.getContentChunk(version.UploadID, discard.PartId, discard.ChunkIndex)
 	}
-	if !hasChunk || m.countUsableReplicas(chunk.Replicas.List()) >= chunk.Replicas.Layout.CountRequired() ||
-		m.countUsableReplicas(chunk.ListFormerReplicas()) > 0 {
+	if !hasChunk || m.countUsableReplicas(chunk.Replicas.List()) >= chunk.Replicas.Layout.CountRequired() {
 		return newRefusal(protocol.Code_PRECONDITION_FAILED,
 			"version %s of key %q is not lost: the chunk has enough replicas or fragments that are neither marked as "+
 				"damaged nor on a lost volume", discard.VersionId, name.Key)
