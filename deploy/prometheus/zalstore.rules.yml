@@ -41,6 +41,13 @@ groups:
         annotations:
           summary: Chunks have had several replicas in one failure domain, or an unknown number may have, for an hour.
           action: Repair separates them once a third domain has a writable volume. Restart or add one.
+      - alert: ZalstoreStripesUnseparable
+        expr: max by (cell) (zalstore_stripes_unseparable) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Some stripes are too wide for the failure domains, so the loss of one domain can lose content.
+          action: Add volumes in further domains, or undo the change of --failure-domain.
       - alert: ZalstoreVolumesInMaintenance
         expr: max by (cell) (zalstore_volumes_in_maintenance) > 0
         for: 1h

@@ -28,6 +28,8 @@ func (c *coordinator) registerStripeMetrics(factory promauto.Factory) {
 	}
 	addGauge("zalstore_stripes", "Chunks that are stored as stripes.",
 		func(s status) uint64 { return s.Counts.CountChunks() })
+	addGauge("zalstore_stripes_unseparable", "Stripes that are too wide to survive the loss of a failure domain.",
+		func(s status) uint64 { return s.Counts.CountUnseparable() })
 	addGauge("zalstore_striped_bytes", "Size of the content in STANDARD_IA, without parity.",
 		func(s status) uint64 { return s.Counts.SumChunkBytes() })
 	addGauge("zalstore_former_replica_bytes", "Disk space of the replicas that stripes keep until a backup.",

@@ -21,8 +21,8 @@ const (
 	MaxDataFragmentCount   = 8
 	MinParityFragmentCount = ToleratedVolumeLossCount
 	MaxParityFragmentCount = 4
-	// MinStripedChunkBytes is the size below which a chunk stays replicated, because the padding of its fragments would
-	// take much of the saving.
+	// MinStripedChunkBytes is the size below which an object stays replicated, because the padding of its fragments
+	// would take much of the saving. It does not apply to the chunks of a larger object.
 	MinStripedChunkBytes = 64 << 10
 )
 
@@ -104,6 +104,17 @@ func (c *Chunk) NewFragmentOwner(owner *Owner, index int) *Owner {
 func (c *StripeCounts) CountChunks() (count uint64) {
 	for _, shape := range c.GetShapes() {
 		count += shape.ChunkCount
+	}
+	return count
+}
+
+// CountUnseparable returns the number of stripes that no placement on several failure domains lets survive the loss of
+// one. With a single domain, the separation limit is the number of fragments.
+func (c *StripeCounts) CountUnseparable() (count uint64) {
+	for _, shape := range c.GetShapes() {
+		if shape.SeparationLimit > shape.ParityCount && shape.SeparationLimit < shape.DataCount+shape.ParityCount {
+			count += shape.ChunkCount
+		}
 	}
 	return count
 }

@@ -99,6 +99,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 ## Mirror, feed and migration
 
+[feed-omits-unknown-cell](feed-omits-unknown-cell.md),
 [expiry-after-the-last-read-of-the-feed](expiry-after-the-last-read-of-the-feed.md), [hung-requests-delay-mirror](hung-requests-delay-mirror.md),
 [migration-misses-changes](migration-misses-changes.md), [mirror-alters-tag](mirror-alters-tag.md), [mirror-compares-only-md5](mirror-compares-only-md5.md),
 [mirror-misses-later-lock](mirror-misses-later-lock.md), [mirror-copies-lost-delete](mirror-copies-lost-delete.md), [mirror-deletes-after-restore](mirror-deletes-after-restore.md),
@@ -124,6 +125,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 ## Recovery of retained writes
 
+[discard-refuses-former-replicas](discard-refuses-former-replicas.md), [reinstate-reports-unset-lock](reinstate-reports-unset-lock.md),
 [concurrent-completions-lose-record](concurrent-completions-lose-record.md), [deleted-retention-erases-writes](deleted-retention-erases-writes.md),
 [lost-part-never-reported](lost-part-never-reported.md), [lost-record-of-open-upload](lost-record-of-open-upload.md),
 [moved-null-version-as-later-write](moved-null-version-as-later-write.md), [moved-version-looks-like-a-later-write](moved-version-looks-like-a-later-write.md),
@@ -207,6 +209,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 ## Volumes and placement
 
+[small-chunks-stay-replicated](small-chunks-stay-replicated.md), [stripes-too-wide-for-domains](stripes-too-wide-for-domains.md),
 [clone-replaces-silent-volume](clone-replaces-silent-volume.md), [duplicate-address-takes-over](duplicate-address-takes-over.md),
 [healthy-nodes-marked-slow](healthy-nodes-marked-slow.md), [large-volume-exceeds-put-share](large-volume-exceeds-put-share.md),
 [restart-in-one-way-partition-is-refused](restart-in-one-way-partition-is-refused.md),

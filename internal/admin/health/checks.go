@@ -87,6 +87,7 @@ var cellChecks = []Check{
 	{SeverityProblem, describeUnreadableChunks, "ZalstoreChunksUnreadable", "Many volumes are down"},
 	{SeverityProblem, describeSingleReplicas, "ZalstoreChunksWithOneReplica", "Many volumes are down"},
 	{SeverityProblem, describeSharedDomains, "ZalstoreChunksShareDomain", "Failure domains"},
+	{SeverityProblem, describeUnseparableStripes, "ZalstoreStripesUnseparable", "Failure domains"},
 	{SeverityWarning, describeDomainRecount, "ZalstoreChunksShareDomain", "Failure domains"},
 	{SeverityProblem, describeUnderReplication, "ZalstoreChunksUnderReplicated", "A volume fails"},
 	{SeverityProblem, describeDamagedReplicas, "ZalstoreReplicasDamaged", "A volume fails"},

@@ -105,8 +105,9 @@ func describeCopiesWithoutDestination(r *Report) string {
 	if r.Repair.NoDestinationCount == 0 {
 		return ""
 	}
-	return fmt.Sprintf("no volume has space for the copies of about %s",
-		english.Plural(int(r.Repair.NoDestinationCount), "replica", ""))
+	return r.addStripeCondition(fmt.Sprintf("no volume has space for the copies of about %s",
+		english.Plural(int(r.Repair.NoDestinationCount), "replica", "")),
+		"the remaining volumes and failure domains are too few for a stripe")
 }
 
 func describeFullCoordinators(r *Report) string {

@@ -21,6 +21,8 @@ type StripesReport struct {
 	ChunkCount   uint64            `json:"chunk_count"`
 	Bytes        uint64            `json:"bytes"`
 	CountByShape map[string]uint64 `json:"count_by_shape"`
+	// UnseparableCount is the number of stripes that are too wide to survive the loss of a failure domain.
+	UnseparableCount uint64 `json:"unseparable_count"`
 	// FormerReplicaBytes is the disk space of the replicas that converted chunks keep until a backup.
 	FormerReplicaBytes uint64 `json:"former_replica_bytes"`
 	// The remaining fields are those of protocol.StripeStatus.
@@ -37,7 +39,8 @@ func newStripesReport(status *protocol.StripeStatus) StripesReport {
 	report := StripesReport{
 		Shape: status.GetShape(), ChunkCount: counts.CountChunks(), Bytes: counts.SumChunkBytes(),
 		CountByShape: map[string]uint64{}, FormerReplicaBytes: counts.GetFormerReplicaBytes(),
-		BacklogBytes: status.GetBacklogBytes(), PauseReason: quoteLineBreaks(status.GetPauseReason()),
+		UnseparableCount: counts.CountUnseparable(),
+		BacklogBytes:     status.GetBacklogBytes(), PauseReason: quoteLineBreaks(status.GetPauseReason()),
 		AwaitsBackup: status.GetAwaitsBackup(), ConvertedCount: status.GetConvertedCount(),
 		FailedCount: status.GetFailedCount(), LastFailure: quoteLineBreaks(status.GetLastFailure()),
 	}
@@ -57,6 +60,7 @@ func (s *StripesReport) add(other StripesReport) {
 	}
 	s.ChunkCount += other.ChunkCount
 	s.Bytes += other.Bytes
+	s.UnseparableCount += other.UnseparableCount
 	s.FormerReplicaBytes += other.FormerReplicaBytes
 	s.BacklogBytes += other.BacklogBytes
 	s.ConvertedCount += other.ConvertedCount
@@ -108,6 +112,11 @@ func (r *Report) writeStripes(table io.Writer) {
 	if r.Stripes.IsInUse() {
 		fmt.Fprintf(table, "Classes\t%s\nConversion\t%s\n", r.DescribeStorageClasses(), r.Stripes.DescribeConversion())
 	}
+}
+
+func describeUnseparableStripes(r *Report) string {
+	return describeChunks(r.Stripes.UnseparableCount, "a stripe that is too wide for the failure domains, so the loss "+
+		"of one domain can lose content: add volumes in further domains, or see the procedure")
 }
 
 func describePausedConversion(r *Report) string {

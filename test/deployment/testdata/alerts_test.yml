@@ -44,6 +44,7 @@ tests:
       - {series: zalstore_chunks_unreadable, values: 0+0x150}
       - {series: zalstore_chunks_one_readable, values: 0+0x150}
       - {series: zalstore_chunks_sharing_domain, values: 0+0x150}
+      - {series: zalstore_stripes_unseparable, values: 0+0x150}
       - {series: zalstore_chunks_sharing_domain_recounting, values: 0+0x150}
       - {series: zalstore_repair_mass_outage, values: 0+0x150}
       - {series: zalstore_repair_deferred_replicas, values: 0+0x150}
@@ -129,6 +130,7 @@ tests:
       - {series: zalstore_chunks_unreadable, values: 1+0x150}
       - {series: zalstore_chunks_one_readable, values: 1+0x150}
       - {series: zalstore_chunks_sharing_domain, values: 1+0x150}
+      - {series: zalstore_stripes_unseparable, values: 1+0x150}
       - {series: zalstore_chunks_sharing_domain_recounting, values: 0+0x150}
       - {series: zalstore_repair_mass_outage, values: 1+0x150}
       - {series: zalstore_repair_deferred_replicas, values: 0+0x150}
@@ -181,6 +183,7 @@ tests:
           - {labels: '{alertname="ZalstoreChunksWithOneReplica"}', value: 1}
           - {labels: '{alertname="ZalstoreMassOutage"}', value: 1}
           - {labels: '{alertname="ZalstoreChunksShareDomain"}', value: 1}
+          - {labels: '{alertname="ZalstoreStripesUnseparable"}', value: 1}
           - {labels: '{alertname="ZalstoreVolumesInMaintenance"}', value: 1}
           - {labels: '{alertname="ZalstoreRepairStalled"}', value: 1}
           - {labels: '{alertname="ZalstoreReplicasDamaged"}', value: 1}
