@@ -8,8 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/admin/deploy"
@@ -84,7 +86,7 @@ func (d *deployment) addCell(coordinatorCount int) *group {
 func (d *deployment) newNode(description manifest.Node, cellNumber int) *testcluster.Node {
 	require.NoError(d.t, os.MkdirAll(filepath.Dir(description.LogFile), 0o700))
 	node := testcluster.NewNode(d.t, description)
-	node.Argv = pinToCell(cellNumber, node.Argv)
+	node.Argv = d.pinToCell(cellNumber, node.Argv)
 	d.t.Cleanup(func() {
 		if node.Kill(); d.t.Failed() {
 			testcluster.PrintLog(d.t, node.LogFile)
@@ -93,13 +95,22 @@ func (d *deployment) newNode(description manifest.Node, cellNumber int) *testclu
 	return node
 }
 
-// pinToCell returns a command line that runs argv on the cores of cellNumber.
-func pinToCell(cellNumber int, argv []string) []string {
+// pinToCell returns a command line that runs argv on the share that cellNumber has of this process's cores.
+func (d *deployment) pinToCell(cellNumber int, argv []string) []string {
 	if *coresPerCell == 0 {
 		return argv
 	}
-	firstCore := cellNumber * *coresPerCell
-	return slices.Concat([]string{"taskset", "-c", fmt.Sprint(firstCore, "-", firstCore+*coresPerCell-1)}, argv)
+	process, err := procfs.Self()
+	require.NoError(d.t, err)
+	status, err := process.NewStatus()
+	require.NoError(d.t, err)
+	firstIndex := cellNumber * *coresPerCell
+	require.LessOrEqual(d.t, firstIndex+*coresPerCell, len(status.CpusAllowedList), "cores that -cores-per-cell needs")
+	var cores []string
+	for _, core := range status.CpusAllowedList[firstIndex:][:*coresPerCell] {
+		cores = append(cores, fmt.Sprint(core))
+	}
+	return slices.Concat([]string{"taskset", "-c", strings.Join(cores, ",")}, argv)
 }
 
 func (d *deployment) listCells() (cells []manifest.Cell) {

@@ -112,7 +112,7 @@ func (n *namespace) runGenerators(arguments ...string) *bench.Report {
 	var generators errgroup.Group
 	reports, nodesByRole := make([]*bench.Report, len(n.gateways)), n.listNodesByRole()
 	for index := range n.gateways {
-		argv := pinToCell(index, slices.Concat([]string{
+		argv := n.pinToCell(index, slices.Concat([]string{
 			n.config.Executable, "bench", "--json", "--cluster", n.writeManifest(index, nodesByRole), "--bucket", bucketName,
 			"--size=4KB", "--size-sigma=0", "--uniform", "--keep",
 		}, arguments))
