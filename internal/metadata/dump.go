@@ -176,16 +176,21 @@ func describeCounters(counters schema.VolumeCounters) dumpedFields {
 	}
 }
 
-func (r *reader) describeObject(key, value []byte) dumpedFields {
+// decodeWholeObject is every check that the description of an object row makes.
+func (r *reader) decodeWholeObject(key, value []byte) (schema.ObjectRow, []*protocol.Header) {
 	row := schema.DecodeObject(r, key, value)
+	headers, err := row.DecodeHeaders()
+	schema.CheckRow(r, key, err)
+	return row, headers
+}
+
+func (r *reader) describeObject(key, value []byte) dumpedFields {
+	row, headers := r.decodeWholeObject(key, value)
 	object := row.ToMessage()
-	object.SharesSecond = row.SharesSecond
+	object.SharesSecond, object.Headers = row.SharesSecond, headers
 	if row.IsFirstVersion || row.HasChanged() {
 		describeHistory(object, &row)
 	}
-	var err error
-	object.Headers, err = row.DecodeHeaders()
-	schema.CheckRow(r, key, err)
 	fields := dumpedFields{"object": protocol.JSONMessage{Message: object}}
 	switch row.Kind {
 	case schema.ObjectSingleChunk:

@@ -39,8 +39,12 @@ func VerifyCheckpoint(fs vfs.FS, directory string, expected *protocol.Recount) (
 				difference += schema.HashRow(key, value)
 			}
 			if key[0] == schema.TableObject {
+				// Describing these rows would double the time of the scan.
+				r.decodeWholeObject(key, value)
 				result.ObjectCount++
-			} else if key[0] == schema.TableVersion && !schema.DecodeObject(r, key, value).IsDeleteMarker {
+				continue
+			}
+			if key[0] == schema.TableVersion && !schema.DecodeObject(r, key, value).IsDeleteMarker {
 				result.NoncurrentCount++
 			}
 			if key[0] != schema.TableDelta {
