@@ -107,7 +107,7 @@ func TestWholeScans(t *testing.T) {
 	c.growTo(*distinctMillions * 1_000_000)
 	t.Logf("bytes_per_key=%.1f", c.readMaxMetric("zalstore_metadata_live_bytes")/float64(c.photoCount))
 	c.restartLoad(*cellPutRate, *cellLookupRate)
-	defer c.load.stop()
+	defer func() { c.load.stop() }()
 	rowCount := float64(c.photoCount)
 	c.measurePhase("alone", func() float64 { time.Sleep(*phaseDuration); return 0 })
 	c.measurePhase("export", func() float64 {
@@ -125,12 +125,27 @@ func TestWholeScans(t *testing.T) {
 		require.NoError(t, err)
 		return rowCount
 	})
+	c.commitUntilLogIsCompacted()
+	c.restartLoad(*cellPutRate, *cellLookupRate)
+	rowCount += float64(c.photoCount-uint64(rowCount)) / 2 // The load skips half of the numbers.
 	c.measurePhase("rebuild", func() float64 {
 		follower := c.coordinators[(c.findLeaderIndex()+1)%len(c.coordinators)]
 		follower.WipeData()
 		follower.Start()
 		c.waitUntil(func() bool { return monitor.IsReady(follower.GetMetricsAddress()) })
+		require.Equal(t, 1.0, readMetric(t, follower, "zalstore_raft_checkpoints_restored_total"), "restored checkpoints")
 		return rowCount
+	})
+}
+
+// commitUntilLogIsCompacted keeps an empty follower from replaying the whole log, which lacks the ingested rows.
+func (c *loadedCell) commitUntilLogIsCompacted() {
+	c.restartLoad(unlimitedRate, 0)
+	leader, highestBytes := c.coordinators[c.findLeaderIndex()], 0.0
+	c.waitUntil(func() bool {
+		logBytes := readMetric(c.t, leader, "zalstore_raft_log_bytes")
+		highestBytes = max(highestBytes, logBytes)
+		return logBytes < highestBytes
 	})
 }
 
