@@ -7,16 +7,14 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
-	"os"
 	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/console"
 	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/base/textfile"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -119,10 +117,7 @@ var signingSecretPattern = regexp.MustCompile(signingSecretPrefix + `([^\s"]+)`)
 
 // readSigningSecret ignores the text around the file's one secret, so the saved output of 'target add' will do.
 func readSigningSecret(path string) ([]byte, error) {
-	content, err := os.ReadFile(path)
-	if err == nil {
-		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	}
+	content, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("--signing-secret-file: %w", err)
 	}

@@ -4,11 +4,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/zalvora/zalstore/internal/base/redact"
+	"github.com/zalvora/zalstore/internal/base/textfile"
 )
 
 // ErrWrongSecret matches the error of a call to a peer that shares no generation of credentials with the caller, or
@@ -105,7 +105,7 @@ func ParseSecret(text string) (Secret, error) {
 
 // ReadSecretFile parses the file at path.
 func ReadSecretFile(path string) (Secret, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return Secret{}, fmt.Errorf("read cluster secret: %w", err)
 	}

@@ -3,8 +3,9 @@ package chunkcipher
 import (
 	"encoding/hex"
 	"fmt"
-	"os"
 	"strings"
+
+	"github.com/zalvora/zalstore/internal/base/textfile"
 )
 
 // RootKeyFileName is the name of the root key's file beside the other secrets.
@@ -20,7 +21,7 @@ func (k *RootKey) EncodeFile() []byte {
 
 // ReadRootKeyFile ignores letter case and surrounding white space.
 func ReadRootKeyFile(path string) (*RootKey, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read root key: %w", err)
 	}

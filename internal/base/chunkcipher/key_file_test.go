@@ -13,8 +13,9 @@ func TestReadRootKeyFile(t *testing.T) {
 	key, path := GenerateRootKey(), filepath.Join(t.TempDir(), RootKeyFileName)
 	line := strings.TrimSpace(string(key.EncodeFile()))
 	for content, expectedError := range map[string]string{
-		line: "", " " + strings.ToUpper(line) + "\r\n": "", "": "no root key file",
-		strings.Replace(line, "-1:", "-2:", 1):   "no root key file of version 1",
+		line: "", "\ufeff" + line: "", " " + strings.ToUpper(line) + "\r\n": "", "": "no root key file",
+		strings.Replace(line, "-1:", "-2:", 1):                              "no root key file of version 1",
+		"\xff\xfe" + strings.Join(strings.Split(line, ""), "\x00") + "\x00": "",
 		line[:len(line)-2]:                       "truncated or altered",
 		line[:len(line)-16] + "0123456789abcdef": "truncated or altered",
 	} {

@@ -7,13 +7,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"github.com/zalvora/zalstore/internal/base/textfile"
 )
 
 // File names in the directory of a local cluster or of a generated configuration.
@@ -136,14 +134,11 @@ func Read(path string) (*Manifest, error) {
 }
 
 func decodeFile(path string, target any) error {
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return fmt.Errorf("read cluster manifest: %w", err)
 	}
-	content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	if err == nil {
-		err = json.Unmarshal(content, target)
-	}
+	err = json.Unmarshal(content, target)
 	if syntaxErr, ok := errors.AsType[*json.SyntaxError](err); ok {
 		err = fmt.Errorf("line %d: %w", 1+bytes.Count(content[:max(0, syntaxErr.Offset-1)], []byte("\n")), err)
 	}
