@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -29,6 +30,12 @@ func TestCellIsRestoredFromBeforeAMove(t *testing.T) {
 	requireFailure(t, cluster.Run("volume", "drain", "1"), exitUsage, "--cell")
 	requireFailure(t, cluster.Run("fsck", "--cell", "7"), exitUsage, "cell 7 does not exist")
 	require.Contains(t, cluster.MustRun("volume", "list", "--cell", "1"), "cell-1-volume-1")
+	swapped, swappedPath := *cluster.Manifest, filepath.Join(t.TempDir(), manifest.FileName)
+	swapped.Cells = slices.Clone(swapped.Cells)
+	swapped.Cells[0].Number, swapped.Cells[1].Number = 1, 0
+	require.NoError(t, manifest.Write(swappedPath, &swapped))
+	requireFailure(t, cluster.Run("volume", "drain", "1", "--cell", "1", "--cluster", swappedPath),
+		exitUnavailable, "belongs to cell 0, expected cell 1")
 	// The file is as 'zalstore init' writes it.
 	initialPath := filepath.Join(t.TempDir(), manifest.FileName)
 	require.NoError(t, manifest.Write(initialPath,

@@ -86,6 +86,7 @@ func (f *clusterFlags) withConfiguredCell(cell manifest.Cell, run cellRunFunctio
 		}
 		admin := clusterAccess{coordinators: seed.Addresses, clusterID: seed.ClusterID}.newOperator(network)
 		defer admin.Close()
+		admin.Router.PinCell(seed.Number)
 		return run(ctx, admin, arguments)
 	})
 }

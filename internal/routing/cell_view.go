@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -42,6 +43,31 @@ func getCompleteList(view *protocol.View) *protocol.CellList {
 		return nil
 	}
 	return view.CellList
+}
+
+// PinCell makes the router refuse the coordinators of every cell but number. It accepts a cluster without cells.
+// It must precede the first call, and is not for the routers of Cells.
+func (r *Router) PinCell(number uint32) {
+	r.checkCellView = func(view *protocol.View) error {
+		if getCompleteList(view) != nil && view.Cell != number {
+			err := newWrongCellError(view.Cell, number)
+			r.wrongCellError.Store(&err)
+			return err
+		}
+		return nil
+	}
+}
+
+// GetWrongCellError returns the reason for the latest refusal under PinCell, or nil.
+func (r *Router) GetWrongCellError() error {
+	if err := r.wrongCellError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func newWrongCellError(actual, expected uint32) error {
+	return fmt.Errorf("belongs to cell %d, expected cell %d", actual, expected)
 }
 
 // checkCell returns an error if r.checkCellView refuses view, which the coordinator at address has sent.

@@ -150,7 +150,7 @@ func (c *Cells[T]) checkView(view *protocol.View, seed Seed, first *Router, trus
 		c.possibleCells.And(^(1 << seed.Number))
 		return fmt.Errorf("belongs to a cluster without cells, expected cell %d", seed.Number)
 	case view.Cell != seed.Number:
-		return fmt.Errorf("belongs to cell %d, expected cell %d", view.Cell, seed.Number)
+		return newWrongCellError(view.Cell, seed.Number)
 	case seed.ClusterID != 0:
 		return nil
 	}

@@ -57,6 +57,8 @@ type Router struct {
 	cellView atomic.Pointer[cellView]
 	// checkCellView, if not nil, refuses the views of all cells but one. The router's calls name that cell's cluster ID.
 	checkCellView func(*protocol.View) error
+	// wrongCellError is nil until PinCell has refused a view.
+	wrongCellError atomic.Pointer[error]
 	// onCellViewChange, if not nil, must not block or call the router.
 	onCellViewChange func()
 	// lastLeader is the leader of the latest known term, even after calls have given up on it.

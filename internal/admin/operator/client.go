@@ -86,6 +86,9 @@ func (c *Client) describeOutage(ctx context.Context) string {
 	if reason := outage.describeLostWitnesses(); reason != "" {
 		lines[0] = "no leader answered: " + reason
 	}
+	if err := c.Router.GetWrongCellError(); err != nil {
+		lines[0] = fmt.Sprint("no leader answered, and a configured coordinator ", err)
+	}
 	return strings.Join(lines, "\n  ")
 }
 
