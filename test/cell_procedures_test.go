@@ -97,4 +97,19 @@ func TestCellIsRestoredFromBeforeAMove(t *testing.T) {
 	require.Len(t, listBackups(t, directory, 1), 1)
 	_, err = os.Stat(arguments[1])
 	require.NoError(t, err, "a backup of the replaced cluster was removed")
+	requireRestoreAcceptsManifestOfCell(t, cluster, slices.Max(listBackups(t, directory, 1)))
+}
+
+// requireRestoreAcceptsManifestOfCell stops cell 1, and previews its restore with the file that 'zalstore init --cell'
+// writes for its machines.
+func requireRestoreAcceptsManifestOfCell(t *testing.T, cluster *testcluster.Cluster, backupPath string) {
+	coordinator := testcluster.SelectCell(cluster.Coordinators, 1)[0]
+	coordinator.WipeData()
+	path := filepath.Join(t.TempDir(), manifest.FileName)
+	require.NoError(t, manifest.Write(path,
+		&manifest.Manifest{Coordinators: []string{coordinator.Address}, SecretFile: cluster.Manifest.SecretFile}))
+	for number, expected := range map[string]string{"1": "with --yes", "2": "belongs to cell 1, expected cell 2"} {
+		arguments := getRecoveryArguments("restore", backupPath, coordinator, "--cluster", path, "--cell", number)
+		requireFailure(t, cluster.Run(arguments...), exitFailure, expected)
+	}
 }

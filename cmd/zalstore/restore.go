@@ -1,7 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -69,22 +72,13 @@ func newRecoveryCommand(
 
 	command.Args = expectArguments(1, 1)
 	selection := cluster.addRequiredCellFlag(command)
-	command.RunE = selection.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
-		configured, err := cluster.loadManifest()
-		if err != nil {
-			return err
-		}
-		if len(configured.Cells) == 1 && !selection.flag.Changed {
-			config.Cell = new(uint32(configured.Cells[0].Number))
-		} else if len(configured.Cells) > 0 || selection.number != 0 {
-			config.Cell = &selection.number
-		}
-		if config.Address, err = parseAddress(config.Address); err != nil {
-			return err
-		}
+	recoverCell := func(ctx context.Context, admin *operator.Client, arguments []string) error {
 		config.Coordinators, config.Client = admin.GetConfiguredCoordinators(), admin.RPC
 		config.PinnedClusterID = admin.Router.GetPinnedClusterID()
 		config.ConfirmPlan = func(plan *recovery.Plan) error {
+			if actual := *cmp.Or(plan.SuspendedCell, new(uint32)); selection.flag.Changed && actual != selection.number {
+				return fmt.Errorf("the metadata belongs to cell %d, expected cell %d", actual, selection.number)
+			}
 			return confirmation.ConfirmPreview(ctx, plan, plan.FormatPreview())
 		}
 		plan, err := run(ctx, config, arguments[0])
@@ -96,6 +90,26 @@ func newRecoveryCommand(
 			instructions = cellRecoveryInstructions
 		}
 		return output.PrintLine(plan, instructions, plan.ClusterID, config.DataDirectory)
-	})
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		configured, err := cluster.loadManifest()
+		if err != nil {
+			return err
+		}
+		if config.Address, err = parseAddress(config.Address); err != nil {
+			return err
+		}
+		addresses, _ := parseCoordinatorAddresses(configured.Coordinators) // withOperator reports an invalid one.
+		switch {
+		case len(configured.Cells) == 0 && slices.Contains(addresses, config.Address):
+			// The manifest that 'init --cell' writes for a cell's machines has its addresses, but not its number.
+			return cluster.withOperator(recoverCell)(command, arguments)
+		case len(configured.Cells) == 1 && !selection.flag.Changed:
+			config.Cell = new(uint32(configured.Cells[0].Number))
+		case len(configured.Cells) > 0 || selection.number != 0:
+			config.Cell = &selection.number
+		}
+		return selection.withOperator(recoverCell)(command, arguments)
+	}
 	return command
 }
