@@ -89,6 +89,7 @@ func TestFullCell(t *testing.T) {
 		return float64(c.photoCount) * float64(v.auditedCount.Load()) / float64(v.committedCount.Load())
 	})
 	c.load.takeInterval(protocol.HeartbeatTimeout + time.Second)
+	c.measurePhase("alone_again", func() float64 { time.Sleep(*phaseDuration / 2); return 0 })
 	c.measurePhase("drop", func() float64 {
 		initialCount := c.countDroppedRows()
 		c.beginDrop()

@@ -140,6 +140,9 @@ func (v *stubVolume) addHandlers(server *rpc.Server) {
 		func(context.Context, *protocol.LeaseRequest) (*protocol.Empty, error) { return &protocol.Empty{}, nil })
 	protocol.MethodCheckReplicas.Handle(server,
 		func(_ context.Context, request *protocol.CheckReplicasRequest) (*protocol.CheckReplicasResponse, error) {
+			if v.isStopped.Load() {
+				return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "volume %d has stopped", v.id)
+			}
 			v.auditedCount.Add(uint64(len(request.TransactionIds)))
 			return &protocol.CheckReplicasResponse{Epoch: v.epoch.Load()}, nil
 		})
