@@ -18,6 +18,8 @@ const (
 	defaultMaxValueBytes = 4 << 10
 	// defaultMaxListBytes limits all elements of a repeated field together.
 	defaultMaxListBytes = 256 << 10
+	// maxFeedEndsBytes suffices for maxBucketCount feeds with barriers of 30 cells, and leaves room in a log entry.
+	maxFeedEndsBytes = 7 << 20
 )
 
 // largeFieldBytes holds the limits that exceed the defaults, by message and field.
@@ -32,6 +34,9 @@ var largeFieldBytes = map[[2]protoreflect.Name]int{
 	{"SettingRecord", "value"}:              maxSettingBytes,
 	{"SettingsPage", "records"}:             maxSettingsPageBytes + 2*maxSettingBytes,
 	{"BeginMove", "slots"}:                  defaultMaxListBytes,
+	{"BeginDrop", "slots"}:                  defaultMaxListBytes,
+	{"SlotOwner", "slots"}:                  defaultMaxListBytes,
+	{"SlotOffer", "feed_ends"}:              maxFeedEndsBytes,
 	{"ImportCommand", "put_version"}:        defaultMaxListBytes,
 	{"ImportedChunk", "version_row"}:        defaultMaxListBytes,
 	{"MovedUpload", "row"}:                  defaultMaxListBytes,

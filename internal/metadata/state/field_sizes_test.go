@@ -49,6 +49,14 @@ func TestListsHaveASizeLimit(t *testing.T) {
 	})), "PutEmptyObject.headers")
 }
 
+func TestOfferOfEveryBucketsFeedIsWithinTheLimits(t *testing.T) {
+	barrier := &protocol.FeedBarrier{Cell: 1, Position: &protocol.FeedPosition{Sequence: 1 << 40, Digest: math.MaxUint32}}
+	end := &protocol.FeedEnd{SharedId: math.MaxUint64, Barriers: slices.Repeat([]*protocol.FeedBarrier{barrier}, 30)}
+	encoded, err := (&protocol.SlotOffer{FeedEnds: slices.Repeat([]*protocol.FeedEnd{end}, maxBucketCount)}).MarshalVT()
+	require.NoError(t, err)
+	require.NoError(t, describeMessage(new(protocol.SlotOffer).ProtoReflect().Descriptor()).checkSizes(encoded))
+}
+
 func TestLargestValidCommandsAreWithinTheLimits(t *testing.T) {
 	bucket, key := strings.Repeat("b", 63), strings.Repeat("k", protocol.MaxKeyBytes)
 	var shortHeaders []*protocol.Header
