@@ -54,6 +54,10 @@ func TestS3ReportsStorageClassOfConvertedObjects(t *testing.T) {
 	require.Equal(t, types.ObjectStorageClassStandardIa, page.Contents[0].StorageClass)
 	require.Equal(t, types.ObjectStorageClassStandard, page.Contents[1].StorageClass)
 	require.Contains(t, cluster.MustRun("status"), "STANDARD_IA in 1 stripe")
+	_, err = sdk.CopyObject(ctx, &s3.CopyObjectInput{
+		Bucket: bucket, Key: new("copy"), CopySource: new(*bucket + "/" + *key), StorageClass: head.StorageClass,
+	})
+	require.NoError(t, err)
 
 	testcluster.KillNodes(cluster.Volumes[0])
 	actual, err := sdk.GetBytes(ctx, *bucket, *key)

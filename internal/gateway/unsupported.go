@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/zalvora/zalstore/internal/gateway/checksum"
+	"github.com/zalvora/zalstore/internal/gateway/lifecyclexml"
 	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
@@ -22,8 +23,8 @@ var supportedHeaders = func() map[string][]string {
 		aclHeader: append([]string{"private", "bucket-owner-full-control", "bucket-owner-read", publicReadACL},
 			unsupportedPublicACLs...),
 		"X-Amz-Object-Ownership": {bucketOwnerEnforced},
-		// Three replicas exceed what it asks for.
-		"X-Amz-Storage-Class": {standardStorageClass, "REDUCED_REDUNDANCY"},
+		// Each is stored as replicas. Clients pass on the class of a copy's source.
+		"X-Amz-Storage-Class": {standardStorageClass, "REDUCED_REDUNDANCY", lifecyclexml.StripedStorageClass},
 		encryptionHeader:      {encryptionAlgorithm},
 		transitionSizeHeader:  {defaultTransitionSize},
 	}

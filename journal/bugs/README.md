@@ -15,6 +15,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 ## Cells
 
+[fragmented-slots-exceed-limit](fragmented-slots-exceed-limit.md),
 [fsck-misses-several-owners](fsck-misses-several-owners.md), [stat-waits-for-down-cell](stat-waits-for-down-cell.md),
 [busy-key-blocks-move](busy-key-blocks-move.md), [interrupted-addition-cannot-be-repeated](interrupted-addition-cannot-be-repeated.md),
 [move-limits-misfire](move-limits-misfire.md), [log-dump-shows-delivered-secrets](log-dump-shows-delivered-secrets.md),
@@ -218,6 +219,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 ## Writes, retries and the S3 API
 
+[copy-of-striped-object-refused](copy-of-striped-object-refused.md),
 [earlier-leader-names-field-number](earlier-leader-names-field-number.md),
 [copy-omits-version-id](copy-omits-version-id.md), [copy-onto-itself-keeps-failing](copy-onto-itself-keeps-failing.md),
 [deletes-need-the-leaders-connections](deletes-need-the-leaders-connections.md),
