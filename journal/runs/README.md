@@ -20,3 +20,5 @@ and the misses. They describe the code at the time of each run.
 | [cost-of-the-fixes](cost-of-the-fixes.md) | gets and puts against the second release |
 | [cells](cells.md) | CPU time and throughput with 1 to 16 cells, and an idle gateway beside 3,008 volumes |
 | [capacity](capacity.md) | the basis of each estimate in [docs/capacity.md](../../docs/capacity.md), and the model of free space |
+
+[data](data) has the CSV files behind the records' plots.

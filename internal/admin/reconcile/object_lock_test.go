@@ -147,16 +147,7 @@ func TestSuspensionOfOneCellSurvivesOtherSettings(t *testing.T) {
 		require.NoError(t, f.dropCopies(0))
 		f.enableLock(client.DefaultRetention{})
 		version := f.putLocked(findKey("a", true), "", client.ObjectLock{})
-		volumeDisks := f.cloneVolumeDisks(1)
-		time.Sleep(10 * time.Millisecond)
-		fs := f.cloneDisk(1)
-		// Only one volume hears of the entries that are lost, so the cell keeps serving.
-		for _, node := range f.cluster.Cells[1].Volumes[1:] {
-			node.Kill()
-		}
-		require.NoError(t, f.cells[1].SetRepairRate(ctx, 1<<20))
-		time.Sleep(time.Second)
-		f.rollBackCell(1, fs, volumeDisks)
+		f.rollBackWithOneVolumeAhead(1)
 		f.cluster.Cells[1].AddVolume() // The volume that is ahead takes no writes.
 		time.Sleep(5 * time.Second)
 

@@ -262,16 +262,7 @@ func TestHomeCellShowsTheSuspendedRulesOfARolledBackCell(t *testing.T) {
 	runWithCells(t, 2, func(t *testing.T, f *fixture) {
 		ctx := t.Context()
 		require.NoError(t, f.store.SetLifecycle(ctx, bucket, client.LifecycleRule{ID: "old", ExpireAfter: 24 * time.Hour}))
-		volumeDisks := f.cloneVolumeDisks(1)
-		time.Sleep(10 * time.Millisecond)
-		fs := f.cloneDisk(1)
-		// Only one volume hears of the entries that are lost, so the cell keeps serving.
-		for _, node := range f.cluster.Cells[1].Volumes[1:] {
-			node.Kill()
-		}
-		require.NoError(t, f.cells[1].SetRepairRate(ctx, 1<<20))
-		time.Sleep(time.Second)
-		f.rollBackCell(1, fs, volumeDisks)
+		f.rollBackWithOneVolumeAhead(1)
 		require.EqualValues(t, 1, f.getReport(1).SuspendedLifecycleCount)
 
 		require.NoError(t, f.store.UpdateLifecycle(ctx, bucket, func(lifecycle *client.Lifecycle) error {
@@ -324,4 +315,17 @@ func TestAdditionCanBeRepeatedAfterAReconciliationWithoutTheNewCell(t *testing.T
 		require.NoError(f.t, err)
 		require.NoError(f.t, f.store.SetVersioning(f.t.Context(), bucket, client.VersioningEnabled))
 	})
+}
+
+func (f *fixture) rollBackWithOneVolumeAhead(number int) {
+	volumeDisks := f.cloneVolumeDisks(number)
+	time.Sleep(10 * time.Millisecond)
+	fs := f.cloneDisk(number)
+	// Only one volume hears of the entries that are lost, so the cell keeps serving.
+	for _, node := range f.cluster.Cells[number].Volumes[1:] {
+		node.Kill()
+	}
+	require.NoError(f.t, f.cells[number].SetRepairRate(f.t.Context(), 1<<20))
+	time.Sleep(time.Second)
+	f.rollBackCell(number, fs, volumeDisks)
 }

@@ -96,17 +96,7 @@ func TestEmptyCoordinatorCopiesNeitherOfTwoHistories(t *testing.T) {
 		survivor := divergeInEqualTerm(f, false, 1)
 		keys := f.PutKeys("acknowledged/", 3, harness.RollbackKeyBytes)
 		leader, followers := f.SplitCoordinators()
-		empty := followers[0]
-		if empty == survivor {
-			empty = followers[1]
-		}
-		empty.Kill()
-		f.Cluster.Fabric.Heal()
-		time.Sleep(10 * time.Second)
-		empty.FS = disktest.New()
-		empty.Start()
-		time.Sleep(20 * time.Second)
-		require.Zero(t, f.GetRaftReport(empty).Last.GetIndex())
+		requireEmptiedFollowerCopiesNothing(f, followers, survivor)
 		require.NotZero(t, f.GetRaftReport(leader).Last.GetIndex())
 
 		survivor.Kill()
@@ -338,17 +328,7 @@ func TestEmptyCoordinatorCopiesNeitherOfTwoHistoriesWithinOneTerm(t *testing.T) 
 	harness.RunWithCluster(t, clustertest.Config{}, func(t *testing.T, f *harness.Fixture) {
 		survivor := divergeWithinTerm(f, memoryRevert{lostEntryCount: 5, lostCommitCount: 5, laterKeyCount: 20})
 		_, followers := f.SplitCoordinators()
-		empty := followers[0]
-		if empty == survivor {
-			empty = followers[1]
-		}
-		empty.Kill()
-		f.Cluster.Fabric.Heal()
-		time.Sleep(10 * time.Second)
-		empty.FS = disktest.New()
-		empty.Start()
-		time.Sleep(20 * time.Second)
-		require.Zero(t, f.GetRaftReport(empty).Last.GetIndex())
+		requireEmptiedFollowerCopiesNothing(f, followers, survivor)
 	})
 }
 
@@ -370,16 +350,7 @@ func TestLeaderIgnoresAcknowledgmentBeyondItsLog(t *testing.T) {
 
 func TestRollbackToBeforeTheMoveIsNotServedWhileVolumesAreDown(t *testing.T) {
 	harness.RunWithRestorableCluster(t, clustertest.Config{}, func(t *testing.T, f *harness.RestoreFixture) {
-		f.PutKeys("old/", 1, harness.RollbackKeyBytes)
-		path, _ := f.CreateBackup()
-		f.RestoreCoordinators(path)
-		r := &harness.Rollback{Fixture: f.Fixture, Disks: map[*clustertest.Node]*disktest.FS{}}
-		for _, node := range f.Cluster.Coordinators {
-			r.Disks[node] = node.FS.(*disktest.FS).Crash(nil)
-		}
-		f.MoveVolumes(f.Cluster.Volumes...)
-		key := f.PutKeys("new/", 1, harness.RollbackKeyBytes)[0]
-		time.Sleep(5 * time.Second)
+		r, key := prepareRollbackIntoRestore(f)
 		for _, node := range f.Cluster.Volumes {
 			node.Kill()
 		}
@@ -405,4 +376,21 @@ func TestLaterMarkOfEarlierTermBelongsToAnotherHistory(t *testing.T) {
 			require.Equal(t, isContradicted, store.ContradictsMark(mark), "term %d", term)
 		}
 	})
+}
+
+// requireEmptiedFollowerCopiesNothing heals the network, and starts a follower other than survivor on an empty disk.
+func requireEmptiedFollowerCopiesNothing(
+	f *harness.Fixture, followers []*clustertest.Node, survivor *clustertest.Node,
+) {
+	empty := followers[0]
+	if empty == survivor {
+		empty = followers[1]
+	}
+	empty.Kill()
+	f.Cluster.Fabric.Heal()
+	time.Sleep(10 * time.Second)
+	empty.FS = disktest.New()
+	empty.Start()
+	time.Sleep(20 * time.Second)
+	require.Zero(f.T, f.GetRaftReport(empty).Last.GetIndex())
 }

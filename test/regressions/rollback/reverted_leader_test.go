@@ -140,16 +140,7 @@ func TestCoordinatorThatRanThroughRollbackOfTheOthersStops(t *testing.T) {
 
 func TestRollbackToBeforeTheVolumesMovedIsDetected(t *testing.T) {
 	harness.RunWithRestorableCluster(t, clustertest.Config{}, func(t *testing.T, f *harness.RestoreFixture) {
-		f.PutKeys("old/", 1, harness.RollbackKeyBytes)
-		path, _ := f.CreateBackup()
-		f.RestoreCoordinators(path)
-		r := &harness.Rollback{Fixture: f.Fixture, Disks: map[*clustertest.Node]*disktest.FS{}}
-		for _, node := range f.Cluster.Coordinators {
-			r.Disks[node] = node.FS.(*disktest.FS).Crash(nil)
-		}
-		f.MoveVolumes(f.Cluster.Volumes...)
-		key := f.PutKeys("new/", 1, harness.RollbackKeyBytes)[0]
-		time.Sleep(5 * time.Second)
+		r, key := prepareRollbackIntoRestore(f)
 		revertNodes(r)
 		time.Sleep(20 * time.Second)
 		_, err := f.ReadKey(key)
@@ -159,4 +150,19 @@ func TestRollbackToBeforeTheVolumesMovedIsDetected(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		require.Zero(t, f.CountUnreadableKeys(f.PutKeys("later/", 3, harness.RollbackKeyBytes)))
 	})
+}
+
+// prepareRollbackIntoRestore restores the cluster, and returns the disks from before the move, and a later key.
+func prepareRollbackIntoRestore(f *harness.RestoreFixture) (*harness.Rollback, string) {
+	f.PutKeys("old/", 1, harness.RollbackKeyBytes)
+	path, _ := f.CreateBackup()
+	f.RestoreCoordinators(path)
+	r := &harness.Rollback{Fixture: f.Fixture, Disks: map[*clustertest.Node]*disktest.FS{}}
+	for _, node := range f.Cluster.Coordinators {
+		r.Disks[node] = node.FS.(*disktest.FS).Crash(nil)
+	}
+	f.MoveVolumes(f.Cluster.Volumes...)
+	key := f.PutKeys("new/", 1, harness.RollbackKeyBytes)[0]
+	time.Sleep(5 * time.Second)
+	return r, key
 }
