@@ -34,5 +34,6 @@ Someone who had written none of the code after 6261bab9 read it, and ran these c
 ## Not explained
 
 `TestBackupsOfEarlierReleasesServeAfterTheRaise/version_0` failed once, while its suite shared 3 cores with the runs above. Its message was not kept. It passed in 11 further runs on those cores, 3 or 4 at a time, and the suite passed by itself.
+It later passed 16 more runs, 4 at a time on 3 cores of a loaded machine.
 
 `stat` of a key in a cell that is down or unconfirmed could take over 30 s to fail, where a get takes 3.6 s. That was [explained and fixed later](bugs/stat-waits-for-down-cell.md).

@@ -37,11 +37,12 @@ func (s *Service) pollCells(ctx context.Context) error {
 	own := s.config.Store.GetCellState()
 	reports, gatherErr := s.gatherReports(ctx,
 		&protocol.CellReportRequest{IncludesRevokedIds: true, KnownRevokedDigest: own.RevokedDigest})
-	errs := []error{gatherErr, s.updateRecord(ctx, s.describeOwnCell(own.Cell))}
+	ownRecord := s.describeOwnCell(own.Cell)
+	errs := []error{gatherErr, s.updateRecord(ctx, ownRecord)}
 	for _, cell := range slices.Sorted(maps.Keys(reports)) {
 		report := reports[cell]
 		errs = append(errs, s.updateRecord(ctx, report.Record), s.copyRevocations(ctx, report.RevokedIds),
-			s.suspendIfLost(ctx, report.State.List))
+			s.suspendIfLost(ctx, report.State.List), s.sendRecordIfOutdated(ctx, ownRecord, report.State))
 	}
 	switch {
 	case own.CheckNotReconciling() != nil:
@@ -59,9 +60,35 @@ func (s *Service) updateRecord(ctx context.Context, record *protocol.CellRecord)
 	if record.EqualVT(s.config.Store.GetCellState().List.FindCell(record.Cell)) {
 		return nil
 	}
-	update := &protocol.Command_UpdateCellRecord{UpdateCellRecord: &protocol.UpdateCellRecord{Record: record}}
-	_, err := s.config.Proposer.Apply(ctx, &protocol.Command{Operation: update})
+	_, err := s.config.Proposer.Apply(ctx, newRecordUpdate(record))
 	return err
+}
+
+func newRecordUpdate(record *protocol.CellRecord) *protocol.Command {
+	update := &protocol.Command_UpdateCellRecord{UpdateCellRecord: &protocol.UpdateCellRecord{Record: record}}
+	return &protocol.Command{Operation: update}
+}
+
+// sendRecordIfOutdated updates the addresses of this cell in another one. That cannot poll them if it has missed the
+// replacement of all coordinators.
+func (s *Service) sendRecordIfOutdated(
+	ctx context.Context, record *protocol.CellRecord, other *protocol.CellState,
+) error {
+	if record.EqualVT(other.List.FindCell(record.Cell)) || checkAcceptsRecord(other, record) != nil {
+		return nil
+	}
+	return s.applyInCell(ctx, other.Cell, newRecordUpdate(record))
+}
+
+// checkAcceptsRecord returns an error unless record changes only the addresses of another cell in receiver's list. A
+// restored cell has a new cluster ID, which only a reconciliation or a poll may record.
+func checkAcceptsRecord(receiver *protocol.CellState, record *protocol.CellRecord) error {
+	listed := receiver.GetList().FindCell(record.GetCell())
+	if listed == nil || listed.Cell == receiver.Cell || listed.ClusterId != record.GetClusterId() {
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "cluster %016x is not listed as the other cell %d",
+			record.GetClusterId(), record.GetCell())
+	}
+	return receiver.CheckNotReconciling()
 }
 
 // copyRevocations adds the tombstones of another cell, whose revocation has not reached this one.

@@ -102,6 +102,10 @@ func (s *Service) ApplyCommand(ctx context.Context, command *protocol.Command) (
 	switch operation := command.Operation.(type) {
 	case *protocol.Command_PurgeBucket:
 		return &protocol.Empty{}, s.purgeBucket(ctx, operation.PurgeBucket)
+	case *protocol.Command_UpdateCellRecord:
+		if err := checkAcceptsRecord(s.config.Store.GetCellState(), operation.UpdateCellRecord.GetRecord()); err != nil {
+			return nil, err
+		}
 	case *protocol.Command_DeliverSetting, *protocol.Command_ConfirmSettings, *protocol.Command_AddRevocations,
 		*protocol.Command_ReplaceSettings:
 	case *protocol.Command_JoinCells, *protocol.Command_FenceMoves, *protocol.Command_ResumeSlots,
