@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 )
 
 // maxListedVolumes is the cluster size above which WriteText lists only the volumes that are not writable.
@@ -17,7 +18,7 @@ const maxListedVolumes = 24
 // WriteText writes the report with tab-separated columns.
 func (r *Report) WriteText(table io.Writer) {
 	if r.isMerged {
-		fmt.Fprintf(table, "Cluster\t%d cells, version %d\n", len(r.Cells), r.ClusterVersion)
+		fmt.Fprintf(table, "Cluster\t%s, version %d\n", english.Plural(len(r.Cells), "cell", ""), r.ClusterVersion)
 	} else {
 		fmt.Fprintf(table, "Cluster\t%s, version %d, term %d, applied index %d\n",
 			r.ClusterID, r.ClusterVersion, r.Term, r.AppliedIndex)
