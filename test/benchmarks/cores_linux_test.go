@@ -38,7 +38,9 @@ func getOwnCores(b *testing.B, minCount int) []uint64 {
 
 func startPinnedScenario(b *testing.B, options scenarioOptions, serverCores, generatorCores []uint64) *scenario {
 	b.Helper()
-	testcluster.GetExecutable(b)                 // The build uses all cores.
+	if *executable == "" {
+		testcluster.GetExecutable(b) // The build uses all cores.
+	}
 	setProcessCores(b, os.Getpid(), serverCores) // The nodes inherit them.
 	s := startScenario(b, options)
 	setProcessCores(b, os.Getpid(), generatorCores)

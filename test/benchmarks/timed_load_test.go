@@ -22,6 +22,9 @@ const (
 	// Service has recovered when the p99 of recoveryWindowCount consecutive windows is within its limit.
 	windowDuration      = 100 * time.Millisecond
 	recoveryWindowCount = 5
+	// A window is extended until it holds minWindowRequestCount requests. The p99 of under 100 is their maximum, which
+	// exceeds the limit without any fault (journal/runs/failover.md).
+	minWindowRequestCount = 300
 )
 
 var p99Limits = map[bench.Operation]time.Duration{
@@ -96,7 +99,9 @@ func (l *timedLoad) reportFault(faultTime time.Time, duration time.Duration) {
 			"p99-before": requests.getQuantile(0, start, 0.99),
 			"max":        requests.getQuantile(start, faultOffset+duration, 1),
 			"p99.9":      requests.getQuantile(start, faultOffset+affectedDuration, 0.999),
-			"recovery":   requests.findRecovery(faultOffset, duration, limit),
+			"recovery":   requests.findRecovery(faultOffset, duration, limit, requests.getMinWindowLength()),
+			// The windows of this figure are not extended.
+			"strict-recovery": requests.findRecovery(faultOffset, duration, limit, windowDuration),
 		} {
 			l.reportMillis(value, fmt.Sprint(operation, "-", name))
 		}
@@ -140,14 +145,24 @@ func (t timeline) getQuantile(start, end time.Duration, fraction float64) time.D
 	return latencies[min(int(fraction*float64(len(latencies))), len(latencies)-1)]
 }
 
-// findRecovery returns the time from faultOffset until the p99 stays within limit, or duration. It looks only
-// past the windows of affectedDuration that exceed the limit, because an election ends within that time.
-func (t timeline) findRecovery(faultOffset, duration, limit time.Duration) (recovery time.Duration) {
+// getMinWindowLength returns the time that holds minWindowRequestCount requests on average, or windowDuration if longer.
+func (t timeline) getMinWindowLength() time.Duration {
+	var end time.Duration
+	for _, request := range t {
+		end = max(end, request.scheduled)
+	}
+	return max(windowDuration, end*minWindowRequestCount/time.Duration(max(len(t), 1)))
+}
+
+// findRecovery returns the time from faultOffset until the p99 stays within limit, or duration. A window of
+// windowLength starts every windowDuration. It looks only past the windows of affectedDuration that exceed the limit,
+// because an election ends within that time.
+func (t timeline) findRecovery(faultOffset, duration, limit, windowLength time.Duration) (recovery time.Duration) {
 	for start := time.Duration(0); start < duration; start += windowDuration {
 		if start >= max(affectedDuration, recovery+recoveryWindowCount*windowDuration) {
 			break
 		}
-		if t.getQuantile(faultOffset+start, faultOffset+start+windowDuration, 0.99) > limit {
+		if t.getQuantile(faultOffset+start, faultOffset+start+windowLength, 0.99) > limit {
 			recovery = start + windowDuration
 		}
 	}
