@@ -13,7 +13,7 @@ import (
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 
-const witnessCount = 5
+const minWitnessCount = 5
 
 func BenchmarkTwoVolumesDestroyed(b *testing.B) {
 	b.Run("empty-disks", func(b *testing.B) {
@@ -73,11 +73,11 @@ func destroyNodes(nodes []*node) {
 	}
 }
 
-// findTwoWitnessesOfOneKey relies on the default cluster, in which only one volume is not a witness.
+// findTwoWitnessesOfOneKey relies on the default cluster, in which at most one volume is not a witness.
 func (s *scenario) findTwoWitnessesOfOneKey() (volumes []*node) {
 	s.b.Helper()
 	report := s.waitForReport("all witnesses are selected", func(report *health.Report) bool {
-		return len(listWitnessAddresses(report)) == witnessCount
+		return len(listWitnessAddresses(report)) >= minWitnessCount
 	})
 	s.waitForService()
 	object, err := fsck.InspectObject(s.b.Context(), s.admin, bucket, probeKey)

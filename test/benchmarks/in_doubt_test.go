@@ -3,6 +3,9 @@ package benchmarks_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/bench"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
@@ -18,44 +22,44 @@ const (
 	inDoubtCount        = 5000
 	inDoubtObjectBytes  = 4000
 	verifierConcurrency = 32
-	// warmupPutCount puts connect the gateway to every volume, so that payload is under way when the gateway dies.
-	warmupPutCount = 50
+	// inDoubtClientCount Go clients share the puts, because admission control limits an idle one to 64.
+	inDoubtClientCount = 100
+	// warmupPutCount puts connect a client to every volume, so that payload is under way when it is closed.
+	warmupPutCount = 10
 )
 
 func BenchmarkInDoubt(b *testing.B) {
-	options := scenarioOptions{idleGatewayCount: 1}
-	b.Run("gateway-alive", func(b *testing.B) {
+	options := scenarioOptions{}
+	b.Run("clients-alive", func(b *testing.B) {
 		runForOutageFaults(b, options, func(s *scenario, fault outageFault) {
-			visibleCount, err := s.measureResolution(fault, func(*node) {})
+			visibleCount, err := s.measureResolution(fault, func(*client.Client) {})
 			require.NoError(s.b, err)
 			require.Equal(s.b, inDoubtCount, visibleCount)
 		})
 	})
-	b.Run("gateway-dead", func(b *testing.B) {
+	b.Run("clients-closed", func(b *testing.B) {
 		runForOutageFaults(b, options, func(s *scenario, fault outageFault) {
-			_, err := s.measureResolution(fault, (*node).Kill)
+			_, err := s.measureResolution(fault, func(sender *client.Client) { sender.Close() })
 			require.Error(s.b, err)
 		})
 	})
 }
 
-// measureResolution sends inDoubtCount puts through the idle gateway while all volumes are paused, so that each is
+// measureResolution sends inDoubtCount puts through idle Go clients while all volumes are paused, so that each is
 // prepared and none can collect its votes. The volumes resume after the faults. putErr is the first error of the puts.
 func (s *scenario) measureResolution(
-	leaderFault outageFault, injectGatewayFault func(*node),
+	leaderFault outageFault, injectClientFault func(*client.Client),
 ) (visibleCount int, putErr error) {
-	objects, store := generateObjects(inDoubtCount, inDoubtObjectBytes), s.openStore(*gatewayCount)
-	for index := range warmupPutCount {
-		require.NoError(s.b, store.Put(s.b.Context(), fmt.Sprint("warmup/", index), make([]byte, inDoubtObjectBytes)))
-	}
+	objects, senders := generateObjects(inDoubtCount, inDoubtObjectBytes), s.startWarmClients()
 	load := s.startLoad()
 	leader := s.WaitForLeader()
 	for _, volume := range s.Volumes {
 		volume.Pause()
 	}
 	var puts errgroup.Group
-	for key, content := range objects {
-		puts.Go(func() error { return store.Put(s.b.Context(), key, content) })
+	for index, key := range slices.Collect(maps.Keys(objects)) {
+		store := bench.NewClientStore(senders[index%len(senders)], bucket)
+		puts.Go(func() error { return store.Put(s.b.Context(), key, objects[key]) })
 	}
 	s.waitUntil(fmt.Sprint(inDoubtCount, " transactions are in doubt"), func() bool {
 		count := s.readMetric(leader, "zalstore_txns_in_doubt")
@@ -65,7 +69,11 @@ func (s *scenario) measureResolution(
 
 	faultTime := time.Now()
 	leaderFault.inject(leader)
-	injectGatewayFault(s.Gateways[*gatewayCount])
+	var faults sync.WaitGroup
+	for _, sender := range senders {
+		faults.Go(func() { injectClientFault(sender) })
+	}
+	faults.Wait()
 	for _, volume := range s.Volumes {
 		volume.Resume()
 	}
@@ -86,6 +94,19 @@ func (s *scenario) measureResolution(
 	// Every key must be writable again.
 	s.visitObjects(objects, func(key string, content []byte) error { return liveStore.Put(s.b.Context(), key, content) })
 	return visibleCount, putErr
+}
+
+func (s *scenario) startWarmClients() (senders []*client.Client) {
+	var puts errgroup.Group
+	for clientIndex := range inDoubtClientCount {
+		senders = append(senders, s.NewClient())
+		store := bench.NewClientStore(senders[clientIndex], bucket)
+		for key, content := range generateObjects(warmupPutCount, inDoubtObjectBytes) {
+			puts.Go(func() error { return store.Put(s.b.Context(), fmt.Sprint("warmup/", clientIndex, key), content) })
+		}
+	}
+	require.NoError(s.b, puts.Wait())
+	return senders
 }
 
 // generateObjects returns random contents by key.

@@ -42,8 +42,6 @@ type scenarioOptions struct {
 	coordinatorCount, volumeCount, cellCount, failureDomainCount int
 	// variables are added to the environment of the nodes.
 	variables []string
-	// idleGatewayCount gateways, the last ones, receive no load.
-	idleGatewayCount int
 	// disablesCache makes every get read a volume.
 	disablesCache  bool
 	meanBytes      int
@@ -64,7 +62,7 @@ func startScenario(b *testing.B, options scenarioOptions) *scenario {
 	b.Helper()
 	b.ReportMetric(0, "ns/op") // 0 omits the metric.
 	clusterOptions := testcluster.Options{
-		CoordinatorCount: options.coordinatorCount, GatewayCount: *gatewayCount + options.idleGatewayCount,
+		CoordinatorCount: options.coordinatorCount, GatewayCount: *gatewayCount,
 		VolumeCount: options.volumeCount, CellCount: options.cellCount, Executable: *executable,
 		FailureDomainCount: options.failureDomainCount,
 		Environment:        append(listNodeVariables(options.disablesCache), options.variables...),

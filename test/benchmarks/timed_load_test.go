@@ -145,7 +145,7 @@ func (t timeline) getQuantile(start, end time.Duration, fraction float64) time.D
 	return latencies[min(int(fraction*float64(len(latencies))), len(latencies)-1)]
 }
 
-// getMinWindowLength returns the time that holds minWindowRequestCount requests on average, or windowDuration if longer.
+// getMinWindowLength returns the time that holds minWindowRequestCount requests, and at least windowDuration.
 func (t timeline) getMinWindowLength() time.Duration {
 	var end time.Duration
 	for _, request := range t {
