@@ -79,6 +79,12 @@ func unwrapGuardError(err error) error {
 	return err
 }
 
+// isClientDisconnected is false for the refusal of a guard, although that matches disconnect.ErrDisconnected.
+func isClientDisconnected(err error) bool {
+	_, isRefusal := errors.AsType[disconnect.GuardError](err)
+	return errors.Is(err, socket.ErrWriteFailed) || errors.Is(err, disconnect.ErrDisconnected) && !isRefusal
+}
+
 type errorDocument struct {
 	Code       string
 	Message    string
@@ -117,7 +123,7 @@ func (h *handler) reportError(r *request, err error) {
 	s3Err := translateError(err)
 	isServerError := s3Err.Code.IsServerError()
 	r.errorCode = s3Err.Code.Name
-	if errors.Is(err, socket.ErrWriteFailed) || errors.Is(err, disconnect.ErrDisconnected) {
+	if isClientDisconnected(err) {
 		r.errorCode = "ClientDisconnected"
 	} else if isServerError && !errors.Is(err, errLogIsBlocked) && h.errorLogLimiter.Allow() {
 		h.logger.Warn("S3 request failed", "operation", r.operation.name, "bucket", r.bucket, "key", r.key,

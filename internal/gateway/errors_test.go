@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/base/disconnect"
 	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
@@ -24,4 +25,10 @@ func TestClusterFailuresAreRetryableAndHideAddresses(t *testing.T) {
 		require.Equal(t, expected, actual.Code, cause)
 		require.NotContains(t, actual.Message, "127.0.0.1")
 	}
+}
+
+func TestGuardRefusalWithUnknownOutcomeIsNoDisconnection(t *testing.T) {
+	require.True(t, isClientDisconnected(errors.Join(client.ErrOutcomeUnknown, disconnect.ErrDisconnected)))
+	refusal := disconnect.GuardError{Cause: errors.New("the access key was revoked")}
+	require.False(t, isClientDisconnected(errors.Join(client.ErrOutcomeUnknown, refusal)))
 }

@@ -73,6 +73,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 ## Logs and status
 
+[refusal-logged-as-disconnection](refusal-logged-as-disconnection.md),
 [blocked-log-hangs-gateway](blocked-log-hangs-gateway.md), [blocked-log-hangs-nodes](blocked-log-hangs-nodes.md),
 [exit-code-4-after-a-change](exit-code-4-after-a-change.md), [exit-codes-deny-effects](exit-codes-deny-effects.md),
 [failed-node-waits-for-blocked-log](failed-node-waits-for-blocked-log.md), [false-previews](false-previews.md), [log-omits-deletes](log-omits-deletes.md),
