@@ -244,6 +244,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Review of repeated writes, saturated links and mirrors](review-of-repeated-writes-and-mirrors.md)
 - [Review of cells](review-of-cells.md)
 - [Review of stripes](review-of-stripes.md)
+- [Review of reads, writes, zones and stripes in combination](review-of-combined-mechanisms.md)
 - [Review of Object Lock, temporary credentials and notifications](review-of-application-features.md)
 - [Review of pairs of features](review-of-feature-pairs.md)
 - [Review of the tests that changed after dc80f07, 33daf671, ac98e300 and 6261bab9](review-of-changed-tests.md)
