@@ -72,7 +72,7 @@ was the limit, so it cannot say what the cells cost. It serves under half of 410
 
 **The smallest clusters.** Question 3 takes 13 small machines: 2 cells of 3 coordinators and 3 volume machines in 3 zones, and a gateway.
 Question 1 takes 4 equal groups of machines. Their processors can differ by a factor of 2, so the same groups run as 4 clusters of 1 cell, 2 of
-2 cells and 1 of 4, and the sums are compared. The result gives the size for question 2.
+2 cells and 1 of 4, and the sums are compared. The result gives the size for question 2. [The runs](runs/cells-on-separate-machines.md) have the answers.
 
 **The manifest.** `cell add` writes cluster IDs to its manifest, and coordinators with an ID form no new cluster. `form-cells` therefore
 gives it a copy, so that one configuration serves repeated wipes. Gateways keep the original and discover the other cells.

@@ -8,6 +8,7 @@ and the misses. They describe the code at the time of each run.
 | [one-machine](one-machine.md) | throughput and CPU time against the first release, SeaweedFS, MinIO, Garage and the roofline |
 | [separate-machines](separate-machines.md) | the peak, saturation, scaling and faults with 300 volumes |
 | [separate-machines-encrypted](separate-machines-encrypted.md) | the same with encryption and three runs each |
+| [cells-on-separate-machines](cells-on-separate-machines.md) | growth with 1 to 4 cells, 410,000 operations per second, and histories through power losses |
 | [scale](scale.md) | the cost of a coordinator, 3 billion keys, repair, aged disks and flapping volumes |
 | [failures](failures.md) | recovery times after each kind of fault |
 | [failover](failover.md) | the slowest requests when the leader or a volume stops at 80% of the capacity, or a zone at 60% |
