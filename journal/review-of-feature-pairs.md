@@ -1,7 +1,7 @@
 # Review of pairs of features
 
 A model that had written none of the code read the state machine and the commands for moves, drops, reconciliation, recovery and mirrors. It then combined the
-features on separate processes of an unchanged binary, 37b44834, with boto3 and the command line. Each cell had one coordinator and 3 to 8 volumes, the deletion
+features on separate processes of an unchanged binary, 37b44834, with boto3 and the command line. Unless stated, each cell had one coordinator and 3 to 8 volumes, the deletion
 grace was 1 s, and restores used `--skip-fence`. Most cases ran once.
 
 ## Promises
@@ -25,7 +25,7 @@ Reading suggested all but the seventh and the ninth, which appeared in runs for 
 
 | # | Pair | Observation | State |
 |---|---|---|---|
-| 1 | Stripes, uploads | A last part of 20,000 bytes stayed replicated in an object that reported 4+3. With its 3 volumes down, the get broke off. | [Fixed](bugs/small-chunks-stay-replicated.md). Last chunks of 15 sizes from 1 to 65,535 bytes then survived 3 stopped volumes, repair, a move and a recovery. |
+| 1 | Stripes, uploads | A last part of 20,000 bytes stayed replicated in an object that reported 4+3. With its 3 volumes down, the get broke off. | [Fixed](bugs/small-chunks-stay-replicated.md). Last chunks of 14 sizes from 1 to 65,535 bytes then survived 3 stopped volumes, repair, a move and a recovery. |
 | 2 | Stripes, move, lock | The loss of 3 volumes left a 4+3 object readable, but took its completion record. Its slot could not move, and compliance retention forbade the remedy. | [Open](../docs/known-issues.md#outages) |
 | 3 | Lock, restore | `retained reinstate` reported 5 of 5 objects, although none had the legal hold of its line. | [Fixed](bugs/reinstate-reports-unset-lock.md) |
 | 4 | Move, usage | `bucket usage` showed 62 objects for 40 until the copy was dropped. | [Open](../docs/known-issues.md#lost-data-and-wrong-answers). The counters are per bucket and cell, not per slot. |
@@ -44,7 +44,10 @@ evidence for proof: an equal ETag for an applied line, and complete slots for a 
 holds, or retentions of 8 s or 50 minutes. Rules converted them after 1 s, and expired noncurrent ones after 4 s. A webhook, `watch` and a mirror followed the bucket.
 Each run had 7 moves, some with a killed coordinator, and killed the last move's command. It then restored cell 0, cell 1 or both from their latest backups.
 
-4 runs had 340 to 480 writes each. Before the restore, no request failed, every protected version existed, and every other noncurrent one had expired. Each creation and
+2 further runs, on a build with the fixes, had 3 coordinators per cell, and paused 2 of them for 1 to 3 s during moves. Their mirror wrote to an S3 endpoint with temporary
+credentials. They ended with a fenced `recover`: of both cells from a survivor, and of one from a copy that preceded a move to it.
+
+The 6 runs had 305 to 472 puts and uploads each. Before the restore, no request failed, every protected version existed, and every other noncurrent one had expired. Each creation and
 expiry had its event, keys were in order, and the mirror was equal. After the restore, each protected version with content was readable or recovered, and none was removed.
 Each cell sent `EventsLost`, and the mirror and `watch` exited with code 8.
 
@@ -60,7 +63,7 @@ Each cell sent `EventsLost`, and the mirror and `watch` exited with code 8.
 | Expiry | | | | W | W | W | R | W | W | W |
 | Notifications | | | | | W | R | W | W | W | W, S |
 | Feed | | | | | | W | W | W | W | W |
-| Mirror | | | | | | | R | W | W | W |
+| Mirror | | | | | | | W | W | W | W |
 | Credentials | | | | | | | | W | S | S |
 | Stripes | | | | | | | | | W, S | W |
 
@@ -83,5 +86,4 @@ The separate runs:
 
 ## Not tried
 
-Partitions, power loss, clocks that differ, full disks, rollbacks, `recover`, fenced restores, cells of several coordinators, a mirror to an S3 endpoint, the restore of a mirror's
-destination, and an upgrade under these features.
+Partitions, power loss, clocks that differ, full disks, `volume dismiss`, the restore of a mirror's destination, and an upgrade under these features.
