@@ -18,7 +18,7 @@ A power loss killed the programs without closing their connections, and dropped 
 | 190 s | 1% packet loss between two zones. All 12 machines lost power twice, all volumes once and all coordinators once, for 3 to 4 s. One zone could not send for 25 s. | 133,606 | 14 | 964 | passed | 7.3, 6.8, 3.3, 5.1 and 0.9 s |
 
 No move had to be repeated, and no step needed an operator. The first history has 2,435 puts that were refused or have an unknown outcome. That looked like failures at first;
-2,433 are the workload's own, which it abandons within 10 ms, and 2 name an upload that is not open.
+all ended at their own deadline. The workload abandons some puts within about 10 ms on purpose, and the four that were inspected are of that kind.
 
 ## Growth with the cells
 
@@ -68,7 +68,7 @@ The second run was made 10 s longer after the first, so that 5 minutes would fol
 A third was not made. **Both miss the p99 limits by far,** as does the echo the limit for gets.
 
 - **The leader's death does not show.** Its successor led 69 and 29 ms after a follower saw the exit. At the median gateway, the slowest get of that second took 97 and 108 ms, and the slowest put 351 and 764 ms.
-  Both are within the range of the three seconds before.
+  The three seconds before had 84 to 147 ms for gets, and 402 to 1,397 ms for puts.
 - **The slowest puts follow the slowest volume machine.** From second 147 to 196 of the second run, the slowest put of a second often took 1 to 2 s. The host of one volume machine was then withholding 65 to 78%.
   A cell of 3 machines has no fourth failure domain to use instead, so small cells pay for each slow machine.
 - **Wrong guess: the refusals at the start come from [adaptive GOMAXPROCS](../adaptive-gomaxprocs.md).** The gateways alternated between the default and `--min-cores 8`, for three steps of 5 s each.
