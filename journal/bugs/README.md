@@ -15,6 +15,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 ## Cells
 
+[moves-multiply-outcomes](moves-multiply-outcomes.md),
 [cell-misses-new-coordinators](cell-misses-new-coordinators.md), [fragmented-slots-exceed-limit](fragmented-slots-exceed-limit.md),
 [fsck-misses-several-owners](fsck-misses-several-owners.md), [stat-waits-for-down-cell](stat-waits-for-down-cell.md),
 [cell-flag-selects-another-cell](cell-flag-selects-another-cell.md), [restore-refuses-manifest-of-cell](restore-refuses-manifest-of-cell.md),
