@@ -12,8 +12,11 @@ import (
 )
 
 const (
-	// dropBatchSize bounds the removals in the log at once, and so the delay of a put behind them.
-	dropBatchSize = 64
+	// dropBatchSize bounds the removals in the log at once, and so the delay of a put behind them. Each batch waits for
+	// a commit, so a smaller one lowers the rate (journal/runs/scale.md).
+	dropBatchSize = 256
+	// maxConcurrentUploads is lower, because the removal of one part can release hundreds of chunks.
+	maxConcurrentUploads = 64
 	// maxDroppedRowsPerSecond is divided by the pacer's slowdown.
 	maxDroppedRowsPerSecond = 16_000
 )
@@ -92,6 +95,7 @@ func (m *Manager) dropItems(ctx context.Context, items []*protocol.MoveItem) err
 			if err := removals.Wait(); err != nil {
 				return err
 			}
+			removals.SetLimit(maxConcurrentUploads)
 		}
 		rowCount += computeRemovalCost(rows)
 		// Versions can be removed in any order, but the rows of an upload cannot.
