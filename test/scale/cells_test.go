@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/admin/bench"
 	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/test/testcluster"
@@ -22,9 +23,10 @@ import (
 const readKeyCount = 6000
 
 var (
-	cellCounts     = flag.String("cells", "1,2,4,16", "numbers of cells that TestCells measures")
-	gatewayGetRate = flag.Int("gateway-get-rate", 1800, "gets per second of each gateway in the open loop of TestCells")
-	gatewayPutRate = flag.Int("gateway-put-rate", 250, "puts per second of each gateway in the open loop of TestCells")
+	connectDuration = flag.Duration("connect", 2*time.Second, "duration of the unmeasured first gets of TestCells")
+	cellCounts      = flag.String("cells", "1,2,4,16", "numbers of cells that TestCells measures")
+	gatewayGetRate  = flag.Int("gateway-get-rate", 1800, "gets per second of each gateway in the open loop of TestCells")
+	gatewayPutRate  = flag.Int("gateway-put-rate", 250, "puts per second of each gateway in the open loop of TestCells")
 )
 
 // TestCells measures namespaces of several sizes. Each cell has coordinators, stub volumes, one gateway and one
@@ -40,7 +42,7 @@ func TestCells(t *testing.T) {
 			getFlags := []string{fmt.Sprint("--keys=", readKeyCount), "--key-set=scale", "--put-percent=0"}
 			putFlags := []string{"--keys=1", "--put-percent=100"}
 			// This run writes the keys, and opens the connections.
-			n.runGenerators(append(getFlags, "--warmup=0s", "--duration=2s")...)
+			n.runGenerators(append(getFlags, "--warmup=0s", fmt.Sprint("--duration=", *connectDuration))...)
 			loads.addNamedRow(field+"/get_peak", n.measureLoad(getFlags, "--concurrency=256"))
 			loads.addNamedRow(field+"/put_peak", n.measureLoad(putFlags, "--concurrency=256"))
 			loads.addNamedRow(field+"/get", n.measureLoad(getFlags, fmt.Sprint("--rate=", *gatewayGetRate)))
@@ -53,14 +55,16 @@ func TestCells(t *testing.T) {
 
 // measureLoad returns the rate, the p99 and each role's CPU time per operation.
 func (n *namespace) measureLoad(workloadFlags []string, loopFlag string) []column {
-	report := n.runGenerators(append(slices.Clip(workloadFlags), loopFlag, fmt.Sprint("--duration=", *phaseDuration),
+	reports := n.runGenerators(append(slices.Clip(workloadFlags), loopFlag, fmt.Sprint("--duration=", *phaseDuration),
 		"--start-at="+time.Now().Add(2*time.Second).Format(time.RFC3339Nano))...)
-	columns := []column{{"operations_per_s", report.Rate}}
+	report, err := bench.MergeReports(reports)
+	require.NoError(n.t, err)
+	columns := []column{{"operations_per_s", report.Rate}, {"errors", float64(report.ErrorCount + report.WrongCount)}}
 	for _, statistics := range report.Total {
 		columns = append(columns, column{"p99_ms", statistics.P99Millis})
 	}
 	for _, role := range []manifest.Role{manifest.RoleGateway, roleLeader, manifest.RoleCoordinator, manifest.RoleVolume} {
-		micros := 1e6 * report.Usage[string(role)].CPUSeconds / (report.Rate * report.Seconds)
+		micros := 1e6 * reports[0].Usage[string(role)].CPUSeconds / (report.Rate * report.Seconds)
 		columns = append(columns, column{string(role) + "_us", micros})
 	}
 	return columns

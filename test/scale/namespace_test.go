@@ -13,6 +13,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -107,8 +108,8 @@ func (n *namespace) writeManifest(gatewayIndex int, nodesByRole map[manifest.Rol
 	return path
 }
 
-// runGenerators runs `zalstore bench` against every gateway at once. The result has the usage of all nodes.
-func (n *namespace) runGenerators(arguments ...string) *bench.Report {
+// runGenerators runs `zalstore bench` against every gateway at once. The first report has the usage of all nodes.
+func (n *namespace) runGenerators(arguments ...string) []*bench.Report {
 	var generators errgroup.Group
 	reports, nodesByRole := make([]*bench.Report, len(n.gateways)), n.listNodesByRole()
 	for index := range n.gateways {
@@ -122,15 +123,15 @@ func (n *namespace) runGenerators(arguments ...string) *bench.Report {
 			command := exec.CommandContext(n.t.Context(), argv[0], argv[1:]...)
 			command.Stderr = &errorOutput
 			output, err := command.Output()
-			if err != nil {
-				return fmt.Errorf("generator %d with %q: %w: %s", index, arguments, err, &errorOutput)
+			if decodeErr := json.Unmarshal(output, &reports[index]); decodeErr != nil {
+				return fmt.Errorf("generator %d with %q: %w: %s", index, arguments, cmp.Or(err, decodeErr), &errorOutput)
 			}
-			return json.Unmarshal(output, &reports[index])
+			// The test continues, so that it still reports the other measurements.
+			assert.NoError(n.t, err, "generator %d has %d wrong answers and the errors %v",
+				index, reports[index].WrongCount, reports[index].ErrorMessages)
+			return nil
 		})
 	}
 	require.NoError(n.t, generators.Wait())
-	merged, err := bench.MergeReports(reports)
-	require.NoError(n.t, err)
-	merged.Usage = reports[0].Usage
-	return merged
+	return reports
 }
