@@ -1,11 +1,15 @@
-# Moves back and forth multiply the stored outcomes
+# Moves in several directions multiplied the stored outcomes
 
-Found by the promise check, whose moves slowed from 4 to 20 s to 60 to 135 s while the data stayed small. It is still open, and nothing is lost.
+Found by the promise check. After 39 moves among 3 cells, one cell had 840,569 outcome rows for 8,307 objects, and a move took 60 to 430 s instead of 4. Nothing was lost. It is partly fixed.
 
-**Cause.** Each import adds 15 minutes to an outcome's expiry, so a cell that already has the outcome stores it again, and the next move sends both rows. Outcomes from before `cell add` have no slot, and travel
-with every move. While moves form cycles, they never expire. In the test, one round trip doubles 17 rows.
+**Cause.** Each import adds 15 minutes to an outcome's expiry, so a cell that already has the outcome stores it again, and the next move sent both rows. The 6,500 outcomes from before `cell add` have no slot, and
+travel with every move.
 
-**No fix was built.** The margin keeps a retry from [applying twice](../slot-hand-over.md#outcomes) when the log times of two cells drift apart. Adding it only once needs a mark on imported outcomes,
-and a model that shows one margin to be enough for several hand-overs. Sending only the last row of each request would bound each move, but not the lifetime.
+**Fix.** The command reads up to 128 pages ahead, and omits a row if a later one has the same request, the same content and no earlier expiry. A move then adds one row per outcome and per such window.
 
-**Test.** `TestMovesBackAndForthStoreNoOutcomeAgain` is expected to fail.
+**Still open.** That row is added whenever an outcome returns, and it does not expire while moves form cycles. The margin keeps a retry from [applying twice](../slot-hand-over.md#outcomes) when the log times of two cells
+drift apart. Adding it only once needs a mark on imported outcomes, and a model that shows one margin to be enough for several hand-overs.
+
+**Wrong guess.** The first test moved slots around a ring of 3 cells, and passed without the fix. Rows multiply only when a cell receives those that the others have exchanged among themselves.
+
+**Test.** `TestMoveCopiesOneRowOfEachOutcome` and `TestOnlyOutcomesThatALaterRowCoversAreRemoved`. `TestMovesBackAndForthStoreNoOutcomeAgain` is expected to fail.

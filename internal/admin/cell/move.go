@@ -62,6 +62,8 @@ type mover struct {
 	goroutines sync.WaitGroup
 	// cursors is the destination's logged progress.
 	cursors *protocol.ImportProgress
+	// outcomePages have been read, and not yet imported.
+	outcomePages []*protocol.OutcomePage
 	// rescan is nil unless the digests have differed.
 	rescan   *rescan
 	handOver handOverSchedule

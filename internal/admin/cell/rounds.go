@@ -9,7 +9,6 @@ import (
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/routing"
 )
 
 const (
@@ -122,19 +121,6 @@ func (m *mover) logCursors(ctx context.Context, next *protocol.ImportProgress) e
 func (m *mover) advanceExport(ctx context.Context) {
 	step := &protocol.MoveCommand_AdvanceExport{AdvanceExport: m.status.getJournalPosition()}
 	_ = changeMove(ctx, m.source, &protocol.MoveCommand{MoveId: m.moveID, Step: step}) // The rounds report an outage.
-}
-
-func (m *mover) copyOutcomes(ctx context.Context) (isCaughtUp bool, _ error) {
-	page, err := routing.CallAny(ctx, m.source.Router, protocol.MethodListOutcomes,
-		&protocol.ListOutcomesRequest{MoveId: m.moveID, OutcomePosition: m.cursors.OutcomePosition})
-	if err == nil && page.End != page.Start {
-		err = m.importRows(ctx, &protocol.ImportCommand{Change: &protocol.ImportCommand_AddOutcomes{AddOutcomes: page}})
-	}
-	if err != nil {
-		return false, fmt.Errorf("copy the outcomes of requests: %w", err)
-	}
-	m.cursors.OutcomePosition = page.End
-	return page.IsLast, nil
 }
 
 // handOverSchedule spaces the attempts at the hand-over.
