@@ -170,7 +170,7 @@ func (c *coordinator) newLeadership(ctx context.Context, term uint64, cancel con
 		CollectVoterViews: leader.links.CollectVoterViews,
 		Logger:            logger,
 	})
-	leader.transitions = leader.newTransitionManager(logger)
+	leader.transitions = leader.newTransitionManager(c.repairCounter, logger)
 	leader.registry = registry.New(registry.Config{
 		ClusterID:      leader.clusterID,
 		Address:        c.config.AdvertiseAddress,

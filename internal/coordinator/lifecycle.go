@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/zalvora/zalstore/internal/coordinator/expiry"
+	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/coordinator/transition"
 	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -32,11 +33,11 @@ func (l *leadership) runLifecycleRules(ctx context.Context) {
 	l.transitions.Wait()
 }
 
-func (l *leadership) newTransitionManager(logger *slog.Logger) *transition.Manager {
+func (l *leadership) newTransitionManager(counter *repair.Counter, logger *slog.Logger) *transition.Manager {
 	return transition.NewManager(transition.Config{
 		Store: l.store, GetVolumes: l.liveness.GetSnapshot, Proposer: l.proposer, Transactions: l.transactions,
 		Repair: l.repair, IsHistoryChecked: l.acceptsDeletes, CheckCoordinatorSpace: l.checkCoordinatorSpace, Logger: logger,
-		MaxBackupAge: l.config.MaxBackupAge,
+		MaxBackupAge: l.config.MaxBackupAge, GetCapacity: counter.GetCapacity,
 	})
 }
 

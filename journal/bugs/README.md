@@ -145,6 +145,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 ## Repair
 
+[conversion-takes-space-of-repair](conversion-takes-space-of-repair.md),
 [dns-failure-stops-repair-and-elections](dns-failure-stops-repair-and-elections.md), [former-replicas-ignored](former-replicas-ignored.md),
 [faulty-disk-blocks-conversion](faulty-disk-blocks-conversion.md), [last-replica-waits-behind-backlog](last-replica-waits-behind-backlog.md),
 [mass-outage-never-ends](mass-outage-never-ends.md), [outage-marks-intact-replicas](outage-marks-intact-replicas.md),

@@ -45,3 +45,22 @@ func (c Cluster) computeMaxDomainCount(totalCount uint64) uint64 {
 	}
 	return count
 }
+
+// NeedsSpaceForRepair reports whether conversion has to wait until a backup has freed the former replicas, because
+// further fragments would use up the headroom. A cluster without headroom still converts with about a tenth of its
+// space for copies, because conversion is what gives it more.
+func (c Cluster) NeedsSpaceForRepair() bool {
+	var spareBytes int64
+	for _, volume := range c.Volumes {
+		if volume.IsActive() {
+			spareBytes += volume.Space.GetBytesBelow(protocol.CopyFullnessLimit)
+		}
+	}
+	// The fragments take about half the space of the former replicas.
+	if int64(c.Stripes.GetFormerReplicaBytes()) <= spareBytes/4 {
+		return false
+	}
+	// The margin covers unreported conversions, and uneven space: few volumes can take a fragment of a given stripe.
+	domainName, headroomBytes := c.ComputeHeadroom()
+	return domainName != "" && headroomBytes <= spareBytes/2
+}

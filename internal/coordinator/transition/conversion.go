@@ -25,6 +25,7 @@ var (
 	errBackupIsOld = fmt.Errorf("no backup was recorded in the last %d hours, and only a backup frees the replicas",
 		defaultMaxBackupAge/time.Hour)
 	errRepairIsRunning = errors.New("repair or a drain is copying")
+	errSpaceIsReserved = errors.New("repair needs the remaining space; a backup frees the former replicas")
 	errNotWritable     = errors.New("the key is moving to another cell")
 )
 
@@ -100,6 +101,9 @@ func (m *Manager) findPauseReason() error {
 	}
 	if m.config.Repair.IsRepairing() {
 		return errRepairIsRunning
+	}
+	if m.config.GetCapacity(m.config.GetVolumes()).NeedsSpaceForRepair() {
+		return errSpaceIsReserved
 	}
 	return m.config.CheckCoordinatorSpace()
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/zalvora/zalstore/internal/coordinator/capacity"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
@@ -36,6 +37,7 @@ var errRulesChanged = errors.New("the lifecycle rules have changed")
 type Config struct {
 	Store        *metadata.Store
 	GetVolumes   func() *liveness.Snapshot
+	GetCapacity  func(*liveness.Snapshot) capacity.Cluster
 	Proposer     *proposer.Proposer
 	Transactions *txn.Manager
 	Repair       *repair.Manager
