@@ -97,7 +97,7 @@ func (n *namespace) measureCommands() (columns []column) {
 	}
 	for _, arguments := range [][]string{
 		{"status"}, {"put", n.writeManifest(0, nil), bucketName + "/first"}, {"get", bucketName + "/first", "-"},
-		{"bucket", "create", "second"},
+		{"ls", bucketName + "/first"}, {"bucket", "create", "second"},
 	} {
 		startTime := time.Now()
 		command.MustRun(n.t, arguments...)

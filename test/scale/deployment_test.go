@@ -45,7 +45,7 @@ func newDeployment(t *testing.T) *deployment {
 			manifest.RoleCoordinator: {
 				"max-cores": *coordinatorCores, "metadata-cache-size": *metadataCache,
 			},
-			manifest.RoleGateway: {"max-cores": "0", "cache-size": "0", "gc-headroom": "128MiB"},
+			manifest.RoleGateway: {"max-cores": "0", "cache-size": "0"},
 		},
 	}}
 	_, err := deploy.WriteSecretFiles(d.config.Directory, d.secret)

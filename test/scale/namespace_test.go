@@ -28,7 +28,10 @@ import (
 // roleLeader gives the leaders their own entry in the usage of a bench.Report.
 const roleLeader = "leader"
 
-var gatewayCount = flag.Int("gateways", 0, "number of gateways of TestCells (default one for each cell)")
+var (
+	gatewayCount = flag.Int("gateways", 0, "number of gateways of TestCells (default one for each cell)")
+	objectSize   = flag.String("object-size", "4KB", "size of the objects of TestCells")
+)
 
 // namespace is a deployment with stub volumes and gateways. Every gateway serves all cells.
 type namespace struct {
@@ -115,7 +118,7 @@ func (n *namespace) runGenerators(arguments ...string) []*bench.Report {
 	for index := range n.gateways {
 		argv := n.pinToCell(index, slices.Concat([]string{
 			n.config.Executable, "bench", "--json", "--cluster", n.writeManifest(index, nodesByRole), "--bucket", bucketName,
-			"--size=4KB", "--size-sigma=0", "--uniform", "--keep",
+			"--size=" + *objectSize, "--size-sigma=0", "--uniform", "--keep",
 		}, arguments))
 		nodesByRole = nil // Only the first generator reads the usage.
 		generators.Go(func() error {
