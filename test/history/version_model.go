@@ -40,10 +40,14 @@ type versionedKey struct {
 	// unclaimedIDs has, by ETag, the observed IDs that no write returned. An expiry or a write with an unknown outcome
 	// must have created them.
 	unclaimedIDs map[string][]string
+	// olderIDs has, by ID, the IDs that a listing shows as the next older ones, without null versions.
+	olderIDs map[string][]string
 }
 
 func newVersionedModel(configuration keyConfiguration, operations []*Operation) porcupine.Model {
-	key := versionedKey{keyConfiguration: configuration, unclaimedIDs: findUnclaimedIDs(operations)}
+	key := versionedKey{
+		keyConfiguration: configuration, unclaimedIDs: findUnclaimedIDs(operations), olderIDs: findOlderIDs(operations),
+	}
 	var initial versionedState
 	for _, operation := range operations {
 		initial.addRemaining(operation, 1)
@@ -83,6 +87,32 @@ func findUnclaimedIDs(operations []*Operation) map[string][]string {
 		}
 	}
 	return ids
+}
+
+func findOlderIDs(operations []*Operation) map[string][]string {
+	olderIDs := make(map[string][]string)
+	for _, operation := range operations {
+		var newerID string
+		for _, version := range operation.Versions {
+			if version.ID == nullVersionID {
+				continue
+			}
+			if newerID != "" && !slices.Contains(olderIDs[newerID], version.ID) {
+				olderIDs[newerID] = append(olderIDs[newerID], version.ID)
+			}
+			newerID = version.ID
+		}
+	}
+	return olderIDs
+}
+
+// hasCreatedOlderIDs reports whether state has used every ID that a listing shows below id. Versions keep their order,
+// so that listing could not follow an earlier creation of id. This prunes the orders of writes with unknown outcomes.
+func (k versionedKey) hasCreatedOlderIDs(state versionedState, id string) bool {
+	return !slices.ContainsFunc(k.olderIDs[id], func(olderID string) bool {
+		_, isUsed := slices.BinarySearch(state.usedIDs, olderID)
+		return !isUsed
+	})
 }
 
 // applyOperation returns the states that can follow operation, and none if its response is impossible in state.
@@ -149,7 +179,9 @@ func (k versionedKey) applyWrite(state versionedState, write *Operation, endTime
 			ids = []string{nullVersionID}
 		}
 		for _, version.id = range ids {
-			results = append(results, state.addVersion(version)...)
+			if k.hasCreatedOlderIDs(state, version.id) {
+				results = append(results, state.addVersion(version)...)
+			}
 		}
 	}
 	return results

@@ -130,3 +130,13 @@ func TestCheckOfVersions(t *testing.T) {
 	unsorted.Versions[1].Key = "j"
 	require.ErrorIs(t, checkSequence(unsorted), ErrInvalidResponse)
 }
+
+func TestCheckDecidesManyWritesWithUnknownOutcomes(t *testing.T) {
+	start, versions := []Operation{enable}, []string{}
+	for _, name := range strings.Split("abcdef", "") {
+		start = append(start, newOperation(KindPut, name, OutcomeUnknown), newOperation(KindDelete, "", OutcomeUnknown))
+		versions = append(versions, "put-"+name+":"+name, "marker-"+name)
+	}
+	legal, illegal := newVersionListing(versions...), newVersionListing(append(versions, "surplus-marker")...)
+	checkContrasts(t, map[string]contrast{"marker without a delete": {start, legal, illegal}})
+}
