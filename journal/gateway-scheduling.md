@@ -1,6 +1,8 @@
 # The order of work in a gateway that is short of CPU
 
-## A backlog lowered the capacity
+## A backlog lowers the capacity
+
+A queue before parsing was built against this in b563da78, and [removed](#why-the-queue-was-removed) in 5c11b12a.
 
 With 4,000 requests in flight, a gateway on one core served about a quarter fewer than with 256. At 80% load,
 [a backlog therefore did not have to drain](resuming-writes.md#refusals-at-80-load).
@@ -29,7 +31,7 @@ therefore waits behind thousands of new requests, and all of those start before 
 | Unchanged | 256 | 12,209 (11,263–15,502) |
 | Unchanged | 4,000 | 9,185 (7,755–11,276) |
 | 64 requests continue per poll of the network, after their authentication | 4,000 | 9,814 (8,980–12,660) |
-| 64 requests start per poll, before they are parsed (chosen) | 4,000 | 10,998 (9,983–12,925) |
+| 64 requests start per poll, before they are parsed (built) | 4,000 | 10,998 (9,983–12,925) |
 
 A limit on the requests in progress was rejected without a trial. It would have to tell a lack of CPU from an election, a slow client or a distant zone.
 A limit per poll does not: a process with an idle core polls within microseconds. In three runs each, 32 and 96 per poll did not differ beyond the noise.
@@ -70,6 +72,34 @@ The limiter does not see this queue, which was the defect in [hidden-queues.md](
 The bypass lasts while more requests arrive than the queue had served, and at most 15 s at a time. At 16,000 offered requests per second, two runs each
 served 6,130 and 6,612 without the queue, and 6,036 and 6,689 with it. **The cost is at the start of an overload:** over its first 6 s, the get p99 was
 2.2 and 2.4 s instead of 1.7 and 1.5.
+
+### Why the queue was removed
+
+097e33b6 and 5c11b12a differ only in the queue. They alternated three times on an otherwise idle machine with 32 cores, with the same jobs in the same order, and three
+clusters at a time. No request of a failover failed. Latencies are in ms.
+
+| Measurement | With the queue | Without |
+|---|---|---|
+| `BenchmarkBacklog`, ops/s with 85 in flight | 12,027; 8,418; 13,877; 13,335; 12,853; 12,984 | 13,344; 13,058; 14,612; 15,155; 15,710; 11,052 |
+| with 1,000 | 8,294; 8,846; 12,883; 13,136; 12,186; 12,715 | 10,690; 12,081; 13,634; 13,520; 11,971; 10,199 |
+| with 4,000 | 8,789; 9,936; 11,401; 10,953; 10,752; 11,124 | 6,852; 10,342; 10,086; 9,894; 7,858; 10,114 |
+| the rate with 4,000, in % of that with 85 | 83 (73–118) | 67 (50–92) |
+| Closed loop of 3 gateways, 4 KB, 9 runs | 25,568 (24,042–27,884) | 26,719 (25,551–28,199) |
+| Leader paused at 80% of that: slowest get | 43; 48; 31 | 46; 45; 64 |
+| recovery | 800; 700; 700 | 800; 800; 800 |
+| At 90%: slowest get | 52; 74; 43; 76; 53; 57 | 38; 112; 69; 77; 68; 64 |
+| recovery | 1,300; 1,300; 900; 900; 1,400; 800 | 800; 2,100; 900; 4,000; 1,000; 1,700 |
+| A follower's zone cut off at 60%: slowest get | 93; 114; 112 | 90; 72; 116 |
+| get p99 in the last 3 s of the outage | 17; 18; 24 | 16; 14; 13 |
+
+**The queue did gain something.** With 4,000 in flight its median was 9% higher, and its worst run 28%. At 90% load its worst recovery was shorter, although
+the ranges overlap and it was offered 4% less.
+
+It was removed all the same. Up to 80% load, a failover leaves about 500 puts per gateway, and the queue gained nothing with 1,000. It lowered the peak rate by about 4%, also with
+overlapping ranges, and it delayed the first refusals of every overload by 0.8 s. So a gain beyond the supported load cost a guarantee, some capacity and 200 lines.
+
+[The known issue](../docs/known-issues.md#delays-and-refused-requests) therefore stays. It has no expected-failure test, because its cause is the CPU time per request. That is 0 on a
+fake clock, and a simulated cost would only return the assumption. `BenchmarkBacklog` shows it.
 
 ## Gets waited for puts
 
