@@ -11,12 +11,9 @@ const (
 	// Work on fewer than minYieldBytes takes about as long as a poll.
 	minYieldBytes = 32 << 10
 	// After a poll, computations run without yielding for 1/waitToSliceRatio of its duration, up to maxSliceDuration.
+	// Other work therefore cannot starve them.
 	waitToSliceRatio = 4
 	maxSliceDuration = 10 * time.Millisecond
-	// A wait of maxYieldDuration shows an overload, in which gets would starve the computations. Nothing yields for the
-	// next suspensionDuration.
-	maxYieldDuration   = 500 * time.Millisecond
-	suspensionDuration = 2 * time.Second
 )
 
 // activeYielder belongs to the process, as the runtime's scheduler does. Nodes inside a test leave it nil.
@@ -50,7 +47,6 @@ func YieldBefore(byteCount int) {
 }
 
 func (y *yielder) yield() {
-	arrivalTime := time.Now()
 	y.pollLock <- struct{}{}
 	defer func() { <-y.pollLock }()
 	waitStart := time.Since(y.startTime)
@@ -59,9 +55,5 @@ func (y *yielder) yield() {
 	}
 	y.waitForPoll()
 	waitEnd := time.Since(y.startTime)
-	sliceDuration := min((waitEnd-waitStart)/waitToSliceRatio, maxSliceDuration)
-	if time.Since(arrivalTime) >= maxYieldDuration {
-		sliceDuration = suspensionDuration
-	}
-	y.sliceEnd.Store(int64(waitEnd + sliceDuration))
+	y.sliceEnd.Store(int64(waitEnd + min((waitEnd-waitStart)/waitToSliceRatio, maxSliceDuration)))
 }

@@ -12,7 +12,7 @@ import (
 func TestComputationKeepsItsShareBesideOtherWork(t *testing.T) {
 	const stepDuration, stepCount = 100 * time.Microsecond, 1000
 	for pollDuration, expectedPollCount := range map[time.Duration]int{
-		time.Microsecond: stepCount, 4 * time.Millisecond: stepCount / 10, 400 * time.Millisecond: stepCount / 100,
+		time.Microsecond: stepCount, 4 * time.Millisecond: stepCount / 10, time.Minute: stepCount / 100,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			pollCount := 0
@@ -47,22 +47,5 @@ func TestConcurrentComputationsWaitForSeparatePolls(t *testing.T) {
 			require.Len(t, resumptions, pollCount)
 			polls <- struct{}{}
 		}
-	})
-}
-
-// Without the suspension, the last of the computations would wait for 1,000 polls, or 100 s.
-func TestOverloadSuspendsYielding(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const computationCount, pollDuration = 1000, 100 * time.Millisecond
-		y, startTime := newYielder(func() { time.Sleep(pollDuration) }), time.Now()
-		var computations sync.WaitGroup
-		for range computationCount {
-			computations.Go(func() {
-				y.yield()
-				time.Sleep(maxSliceDuration)
-			})
-		}
-		computations.Wait()
-		require.LessOrEqual(t, time.Since(startTime), maxYieldDuration+pollDuration)
 	})
 }
