@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 func TestComputationKeepsItsShareBesideOtherWork(t *testing.T) {
@@ -47,5 +49,21 @@ func TestConcurrentComputationsWaitForSeparatePolls(t *testing.T) {
 			require.Len(t, resumptions, pollCount)
 			polls <- struct{}{}
 		}
+	})
+}
+
+// A gateway on one core admits about 3,000 requests. In an overload most of those are puts, because gets end sooner.
+func TestAdmittedPutsEndInTimeBesideAnExcessOfGets(t *testing.T) {
+	const failure = "the admitted puts have taken longer than a refusal may"
+	knownbug.ExpectFailure(t, knownbug.Bug{Title: "Gets delay large puts in an overloaded gateway", Failure: failure})
+	synctest.Test(t, func(t *testing.T) {
+		const putCount, putCPUTime = 3000, time.Millisecond
+		const pollDuration, refusalDeadline = 20 * time.Millisecond, 5 * time.Second
+		y, startTime := newYielder(func() { time.Sleep(pollDuration) }), time.Now()
+		for range putCount {
+			y.yield()
+			time.Sleep(putCPUTime)
+		}
+		require.Less(t, time.Since(startTime), refusalDeadline, failure)
 	})
 }
