@@ -1,13 +1,84 @@
 # The promise check on one machine
 
-`tools/check-promises` runs 3 coordinators, 8 volumes in 4 failure domains, 2 gateways, and 2 mirrors into a second cluster.
-It upgrades them from dc80f07 under the load of `historycheck`, raises the cluster version, injects faults about 3 s apart,
-compares the mirrors and restores a backup. [test/README.md](../test/README.md#on-one-machine) has the command.
+[test/README.md](../test/README.md#on-one-machine) describes `tools/check-promises`. This entry has its runs of 45 minutes with 3 cells, and
+the [earlier ones with one cell](#runs-with-one-cell). [Another entry](promise-check-with-cells-and-stripes.md) has the short runs in between.
+
+## Runs with 3 cells
+
+A model that had written none of the product reviewed the driver and ran it. Each run upgrades 33daf671. The disk images were in a tmpfs, and
+other test suites used the machine's remaining cores, so no time here is a benchmark. These are all runs, in their order.
+
+| Run | Product | `--seconds`; `--seed`; delay | Operations | Moves; converted chunks | Longest outage: of all keys; of one | Result |
+|---|---|---|---|---|---|---|
+| 1 | 37b44834 | 2,700; 11; 200 ms | 286,874 | 42; 8,385 | 46.2 s; not measured | **failed:** an outage of over 30 s, and a timeout of the checker |
+| 2 | 37b44834 | 300; 12; 200 ms | 28,712 | 7; 549 | 19.0 s; 20.1 s | **failed** only because it had no old disk |
+| 3 | fce2f0e1 | 360; 13; 200 ms | 33,788 | 9; 722 | 9.4 s; 23.6 s | **failed** only because it had no old disk |
+| 4 | a01b922d | 270; 14; 200 ms | 30,715 | 8; 578 | 7.6 s; 20.0 s | **failed** only because it had no empty disk |
+
+| Run | Kills | Pauses | Partitions | Power losses | Wrong clocks | Damaged disks | Old disks | Empty disks | Of all, at a step |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 121 | 117 | 135 | 141 | 140 | 116 | 18 | 23 | 203 |
+| 2 | 12 | 9 | 14 | 15 | 13 | 7 | 0 | 1 | 16 |
+| 3 | 20 | 15 | 12 | 10 | 14 | 7 | 0 | 3 | 23 |
+| 4 | 8 | 14 | 10 | 20 | 15 | 11 | 1 | 0 | 20 |
+
+Runs 2 to 4 tested changes of the driver and the product, and shared the 4 cores of run 1.
+
+### What run 1 found
+
+It took 58 minutes, and had 6.3 GB of files at the end of its workload. It lost nothing: 15,610 mirrored objects, 2,586 locked versions, 60,918
+notifications, and after the restore 27,672 current objects and 39,525 versions all equalled the expected ones.
+
+**[Moves multiplied outcomes](bugs/moves-multiply-outcomes.md).** No check failed for that, and no earlier run was long enough to show it. Moves
+took 3 to 48 s at first, and 57 to 135 s after 20 minutes, although the data stayed small. A profile showed a quarter of the coordinators' CPU time in
+`importOutcomes`, and a backup had 840,569 outcomes beside 8,307 objects.
+
+**No put was acknowledged for 46.2 s.** Two power losses of nearly all nodes began 15 s apart, and three partitions overlapped them. The nodes were running
+again after 23 s, but the coordinators then took 15 s or more to join their Raft groups. Run 3 was saturating the cores at that time. The
+median time from a coordinator's start until it joined was:
+
+| Minutes of the run | 0 to 3 | 3 to 18 | 18 to 28 | 28 to 33 | 33 to 38, beside run 3 | 38 to 48 |
+|---|---|---|---|---|---|---|
+| Seconds | 0.4 | 1.4 to 1.8 | 2.7 to 3.5 | 5.6 | 16.1 | 5.1 |
+
+So the probable causes are the overload and the replay of the imported outcomes. The limit of 30 s is unchanged. The next longest outage was 20.6 s.
+
+**The checker timed out on a key with 24 operations.** Of these, 4 puts and 4 deletes had an unknown outcome, and all had taken effect. The search tried
+each of their orders with each assignment of the 4 markers' IDs. It now creates a version only after those that a listing shows below it, which can only reject
+steps. The saved history of run 1 then proved linearizable.
+
+### What the driver had not checked
+
+Run 1 lacked these checks, and the later runs have them.
+
+| Gap | Check |
+|---|---|
+| Clocks were wrong, but no date was compared with the true time. | 12 keys are put every second. Each version's date must be within 2 s of its request, and no key's date may fall. |
+| Any acknowledged put ended an outage, so one cell could stall for a whole period. | Each of those keys must accept a put in every 60 s. |
+| A run passed without an old or an empty disk. | Every kind of fault must occur. |
+| A current version passed with a shortened retention, because only its mode was compared. | The retention's date must not have passed. |
+| A node could exit after the last fault. | All nodes must run at the end. |
+| The restore took the cell's last backup by name, whatever its cluster ID. No run had two IDs by then. | It selects the present ID, as the manual says. |
+
+### Not covered with 3 cells
+
+- The load is far below the capacity of separate machines, so group commit and admission control are hardly used.
+- The restore has no concurrent faults or load, and restores one cell after the mirrors have stopped. There is no `recover`, rollback, drain, change of
+  coordinators, lost cell, or slow or full disk.
+- The mirrors' destination has no faults, their state files have no power loss, and the operator's commands have the right clock.
+- Nothing checks latency, that a cell serves while another is down, that writes are refused without a majority, or when a single abandoned put is freed.
+- There are no revocations, temporary credentials, anonymous gets or copies. Locks use only S3, no feed reaches its limit, and the webhook verifies no signature.
+
+## Runs with one cell
+
+At that time, the driver ran 3 coordinators, 8 volumes in 4 failure domains, 2 gateways, and 2 mirrors into a second cluster.
+It upgraded them from dc80f07 under the load of `historycheck`, raised the cluster version, injected faults about 3 s apart,
+compared the mirrors and restored a backup.
 
 The first run of full length **failed** on two time limits, and ended early. The next two passed. No run showed a wrong answer or a lost
 object. All had seed 1, and shared 32 cores with other test suites.
 
-## The third long run, at 39196a9
+### The third long run, at 39196a9
 
 It **passed** in 1,968 s, with the disk images in a tmpfs and a load average of up to 90. `retained reinstate` needed no `--force`.
 
@@ -18,7 +89,7 @@ It **passed** in 1,968 s, with the disk images in a tmpfs and a load average of 
 | mirrors | 0 of 29,126 objects differed |
 | after the restore | 0 of 46,937 current objects, and 0 of the backup's 64,894 versions and markers differed |
 
-## The second long run, at b8afbfe
+### The second long run, at b8afbfe
 
 It **passed** in 1,968 s, with the disk images in a tmpfs and a load average of up to about 50.
 
@@ -31,7 +102,7 @@ It **passed** in 1,968 s, with the disk images in a tmpfs and a load average of 
 
 The driver passed `--force` to `retained reinstate` without waiting for a refusal.
 
-## The first long run, at 353ee09
+### The first long run, at 353ee09
 
 The workload ran for 26.5 of the planned 30 minutes: 1.7 with the upgrade, 19.7 with 4 of the 6 periods of faults, and 5
 while the driver waited for a healthy cluster.
@@ -66,7 +137,7 @@ old. It had said so of two volumes, whose clocks had both been a year ahead at t
 the oldest removal to the monotonic clock (`chunkstore/checkpoint.go`), so correcting the wall clock does not lower the age.
 That cause comes from reading the code. This check did not repeat the case or fix it.
 
-### The remaining checks, on the same disks
+#### The remaining checks, on the same disks
 
 Two temporary scripts restarted the cluster on the disk images of that run, with the driver's functions.
 
@@ -77,7 +148,7 @@ Two temporary scripts restarted the cluster on the disk images of that run, with
 2. After `retained release --force`, all 18,892 current objects and all 18,217 listed versions and markers equalled the history's
    final reads and the later writes. Content was compared by length and CRC-32. A deep `fsck` passed, and the cluster was healthy.
 
-## Short runs
+### Short runs
 
 | run | commit | `--seconds` | operations | result |
 |---|---|---|---|---|
@@ -91,7 +162,7 @@ Two temporary scripts restarted the cluster on the disk images of that run, with
 In run 2, a mirror was gone at the end of a pause of 1.7 s, and had logged no reason. The driver did not yet record exit codes,
 or give each process its own session. The cause is unknown. It did not recur in the other runs, or in 30 pauses of one mirror.
 
-## Errors of the driver
+### Errors of the driver
 
 These were corrected before the first long run.
 
@@ -100,7 +171,7 @@ These were corrected before the first long run.
   `retained release` that `volume remove` then needs, and it was run separately. `status` meanwhile spoke of a restore, although there had been none.
 - Until run 3, nodes restarted one after another after a power loss, which stretched one outage to 18.5 s.
 
-## Not covered
+### Not covered with one cell
 
 - Nothing checks the dates of objects against the true time, or the latency of requests.
 - The load is only about 130 to 290 requests per second, to fit in 10 GB, so races are rarer than on separate machines.
