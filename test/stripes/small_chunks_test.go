@@ -8,6 +8,7 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/fsck"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
@@ -41,7 +42,7 @@ func TestSmallChunksOfAStripedObjectAreRepairedAndRecovered(t *testing.T) {
 		first.Kill()
 		f.requireContents()
 		f.waitForRepair()
-		first.Start()
+		f.StartVolumes([]*clustertest.Node{first})
 		f.WaitUntilHealthy()
 		f.requireIntact()
 
