@@ -53,8 +53,9 @@ latency in a run of 2 s, that alone understates the rate by 15%. `BenchmarkBackl
 The second comparison was flawed: by the order of the jobs, the runs with the queue started earlier, beside two other clusters. Their ratios of 85% and 74% are no better
 than the 96%, 82% and 72% without it. A machine with an uncontended cache may have less to gain.
 
-The run without a result printed no figure and no failure, and probably reached its timeout of 60 s. Its output was not kept, and the cause is unknown. It did not recur in
-5 runs of that benchmark, 15 further closed loops, or 40,000 random bursts against the queue and the poller.
+The run without a result printed no figure and no failure, and probably reached its timeout of 60 s. Its output and its command were not kept. **The likely cause is a build inside the benchmark.**
+It compiled `zalstore` even if `-executable` named one, and that run was the first on its machine. With an empty build cache, that takes 48 s on 10 cores, and the benchmark about 15 s more.
+The build is now skipped. A hang was the first guess, but none occurred in 11 further runs with the queue, 15 closed loops, or 40,000 random bursts against the queue and the poller.
 
 With the queue, timers and the limiter are no longer among the increases in the profile. What remains is paid once per connection: in runs of 2 s, closing took 3.8% more of the
 CPU time, accepting 3.5% and the growth of stacks 1.9%. Nothing was tried against those.
@@ -123,10 +124,26 @@ Each row has six runs of `BenchmarkFailover` with a paused leader, on an otherwi
 **The first design gained nothing.** All computations shared one poll, so each ran a slice between two polls. That is processor sharing, and a get still waited for as many slices
 as there were puts. A FIFO lock around the poll makes it a priority. The writers of connections no longer yield either, because a read request can be queued behind their payload.
 
-A computation runs freely for a quarter of its last wait, so gets cannot starve puts. Only the gateway's process enables this: a Go client does not reorder its program's goroutines.
+A computation runs freely for a quarter of its last wait, so puts keep about a fifth of the time. Only the gateway's process enables this: a Go client does not reorder its program's goroutines.
 
 **The cost** is about 6% of a closed loop's rate, which was 4,283 (3,892–4,750) against 4,573 (4,267–4,891). The offered load was lower by as much, at an equal 84% of the gateways' core.
 Gateways with several cores were not measured.
 
-What remains is the queueing of puts among themselves. Their p99 is 48 to 112 ms at this load, and one put over 100 ms in 0.1 s extends the recovery.
-[The runs](runs/failover.md#third-series) have the whole table.
+What remains is the queueing of puts among themselves. Their p99 is 48 to 112 ms at this load. [The runs](runs/failover.md#third-series) have the whole table.
+
+### The cost in an overload
+
+This was found only later. At twice its peak rate, a gateway on one core now serves most gets, and its puts of photos take [up to 16 s](runs/overload.md#repetition). Before, both kinds lost about half of their
+rate, and took up to 8 s. The limiter admits by count, and the slow puts fill it. They need 40% of the core, and get 20%.
+
+Two remedies ran on 4 busy cores, where the gateway shared one with a busy process. Rates cover the 12 s of the overload, in % of the peak's.
+
+| Variant | Gets | Puts | Slowest get, s | Slowest put, s | Slowest refusal, s |
+|---|---|---|---|---|---|
+| unchanged (chosen) | 165; 145; 165 | 79; 78; 87 | 1.1; 1.0; 0.9 | 13; 15; 13 | 7.1; 11; 7.3 |
+| No yielding for 2 s after a wait of 0.25 s | 68 | 83 | 3.9 | 6.6 | 3.4 |
+| The same after 0.5 s (90e17cc3) | 56 | 60 | 3.8 | 5.1 | 2.4 |
+| Half of the time for puts after a wait of 0.5 s | 103 | 98 | 3.0 | 13 | 5.6 |
+
+A second run of the last row failed before its overload, with 123 refused puts. The suspension serves under half as many gets and no more puts, so it was not kept, and the delay is a known issue.
+A flood of gets does not lock out another key's photos: their put p99 was 1.2 s unchanged and 1.6 s with the suspension, without an error. A limit on admitted puts that follows their own throughput was not tried.

@@ -166,3 +166,49 @@ Each had the machine to itself. 8f16d671 ran on untouched memory, and 23844d2f o
 | 23844d2f | 4 KB | 3 | 36; 77 | 33; 553 | | |
 | | | 5 | 38; 90 | 45; 552 | | |
 | | photos | 3 | 185; 225 | 68; 581 | 92; 181 | 210; 255 |
+
+## With the default number of cores
+
+4 KB at 60% of a closed loop's rate, in three alternated runs of 12c135ac, with 6261bab9 in parentheses. Times are in ms. The closed loop gave about 70,000 operations per second (57,000),
+so the load of 12c135ac was 21% higher.
+
+| leader | slowest get | slowest put | put recovery |
+|---|---|---|---|
+| killed | 20; 29; 25 (24; 27; 31) | 66; 64; 62 (63; 66; 57) | |
+| paused | 30; 29; 29 (56; 43; 40) | 540; 545; 545 (530; 541; 532) | 800 (600) |
+
+## Why photos missed the goals
+
+These runs belong to [the comparison with and without the queue](../gateway-scheduling.md#why-the-queue-was-removed), and each cell has the three with it first. All had photos and 3 coordinators.
+
+| fault | 80% of | offered ops/s | put p99 before | slowest put | get recovery | put recovery |
+|---|---|---|---|---|---|---|
+| **none** | the closed loop | 3,559; 3,862; 3,939; 3,303; 3,220; 3,681 | 60; 81; 65; 69; 47; 56 | 129; 112; 357; 107; 105; 129 | 0; 0; 0; 0; 0; 400 | 400; 200; 800; 0; 0; 0 |
+| **none** | the closed loop | 3,502; 3,770; 3,745; 3,931; 3,324; 3,698 | 122; 68; 76; 78; 71; 88 | 112; 147; 134; 134; 122; 130 | 0; 0; 0; 400; 0; 0 | 0; 0; 0; 200; 0; 0 |
+| **none** | the open loop | 3,229; 3,651; 3,227; 3,083; 3,473; 3,367 | 98; 62; 59; 60; 65; 60 | 115; 182; 85; 89; 130; 128 | 0; 400; 0; 0; 0; 0 | 0; 500; 0; 0; 300; 400 |
+| volume killed | the open loop | 3,191; 3,219; 3,082; 3,045; 3,412; 3,263 | 59; 42; 43; 45; 39; 45 | 113; 90; 93; 126; 104; 90 | 0 | 100; 0; 0; 0; 100; 0 |
+
+**Without any fault, 6 of 18 runs missed the recovery of 300 ms, and one the maximum of 250.** With a fault, 7 of 24 had missed the recovery. So those misses were the measurement's. A window of 0.1 s holds about 40 puts, whose
+p99 is their maximum. If 0.3% of the puts take over 100 ms, the load is well within its limit, and yet one of 10 such windows exceeds it in 70% of the runs.
+
+A window is therefore now extended until it holds 300 requests, which takes about 0.8 s for puts of photos, and little more than 0.1 s otherwise. **That is more lenient:** it allows 2 slow requests. The former figure is
+still reported, as *strict*.
+
+One kind of miss is the system's. A put that was staged just before a volume's pause waits 200 ms for that volume's mark, so the slowest put takes 200 ms plus its own time. That is about 210 ms for 4 KB, and can exceed 250 for a large photo
+on a busy gateway. The timeout was not shortened, because a write on a slow disk would then more often be acknowledged without its mark.
+
+### The zone's return
+
+The same comparison had 18 runs of zones, at 60% of the capacity. *Outage* is its last 3 s, *return* the 5 s in which the zone's nodes run but its gateway has no load, and *rejoin* the next 5 s. No request failed.
+
+| objects, zone | offered ops/s | slowest get | slowest put | get p99: outage | return | rejoin | put p99: outage | return | rejoin |
+|---|---|---|---|---|---|---|---|---|---|
+| 4 KB, a follower's is cut off | 11,848 to 12,435 | 93; 114; 112; 90; 72; 116 | 1,278 to 1,332 | 17; 18; 24; 16; 14; 13 | 10; 10; 15; 10; 9; 11 | 13; 16; 14; 12; 15; 9 | 56 to 83 | 35 to 42 | 35 to 49 |
+| 4 KB, the leader's loses power, open loop | 10,995 to 12,256 | 74; 73; 68; 87; 52; 73 | 1,152 to 1,298 | 33; 20; 21; 44; 22; 39 | 12; 25; 17; 17; 25; 12 | 28; 12; 11; 15; 20; 16 | 71 to 89 | 39 to 81 | 39 to 79 |
+| photos, the same | 1,836 to 2,249 | 48; 49; 43; 39; 47; 38 | 1,162 to 1,304 | 14 in all | 31; 19; 17; 15; 14; 15 | 13; 15; 13; 12; 13; 12 | 61 to 76 | 113; 80; 75; 70; 75; 75 | 52 to 76 |
+
+In the second series, the return had exceeded a limit in 12 of 18 runs. Now 2 did, at a lower load. **The main cause was neither repair nor catch-up:** two gateways carry the load of three until the third rejoins,
+and at 90% of their capacity gets waited for puts. With 4 KB, the return is mostly faster than the outage before it.
+
+On 4 shared cores, a return from a power loss had a peak of 194 ms in its first 0.3 s, while its 6 processes started, and one from a partition had none. That contention belongs to a test on one machine, and
+probably explains the 31 ms above. The 28 ms of one rejoin were not examined. Its gateway starts without connections then.

@@ -29,6 +29,29 @@ expected result.
 Volumes that never return are repaired after the 5 minutes of `--volume-lost-timeout` (305 s on a busy machine).
 While a follower is down, each commit also waits for a write to the witnesses ([docs/protocol.md](../../docs/protocol.md)).
 
+### Repetition
+
+d35c05e7 ran three times, with 8 cores per cluster and the data on a tmpfs. No request failed, except where refusals are expected.
+
+| Event | The three runs |
+|---|---|
+| Over 5,000 in doubt, senders alive, leader killed | served after 325, 407, 329 ms; decided after 350, 436, 354 |
+| The same, leader paused | 620, 665, 616; 625, 674, 625 |
+| Senders closed, leader killed | 258, 253, 209; 1,193, 1,190, 1,209 |
+| The same, leader paused | 605, 580, 538; 1,526, 1,504, 1,517 |
+| 2 of a key's volumes destroyed and restarted empty | 10,668, 10,778, 10,707 replicas after 5.5, 4.7, 4.5 s; slowest request 179, 136, 142 ms |
+| 2 of 5 coordinators and 2 witnesses destroyed | served after 113, 127, 122 ms |
+| Put abandoned with 2 replicas | freed after 13.0, 12.9, 13.0 s |
+| Video whose gateway dies | freed after 65, 66, 67 s |
+| Follower rebuilt | no election; **missed:** the put p99 rises from 6.8, 6.9, 7.9 ms to 11.8, 12.7, 10.5 |
+| No majority: followers killed | slowest refusal 4,467, 4,382, 4,458 ms; resumes after 373, 437, 284 |
+| The same, paused | 4,026, 4,054, 4,007; 536, 581, 477 |
+| Under 3 volumes: killed | 3,641, 3,700, 3,638; 234, 318, 229 |
+| The same, paused | 3,529, 3,612, 800; 243, 168, 199 |
+
+Three benchmarks first had to be repaired, because they waited for a state that no longer arises. Two expected exactly 5 witnesses. `InDoubt` sent its puts through an idle gateway,
+which admission control limits to 64.
+
 ### Under heavy load
 
 With `-gateways 3` and the machine to itself, three runs each. No request failed.
@@ -69,7 +92,7 @@ error; it only reports times.
 
 | Benchmark | Details |
 |---|---|
-| `InDoubt` | A second gateway receives 5,000 puts while all volumes are paused. Once the leader's `zalstore_txns_in_doubt` reaches 5,000, the fault is injected and the volumes resume. "Decided" is when the successor's `zalstore_txns_inherited` is 0. Each key must then be whole or absent, and writable. |
+| `InDoubt` | 100 Go clients, or a second gateway in the first results, send 5,000 puts while all volumes are paused. Once the leader's `zalstore_txns_in_doubt` reaches 5,000, the fault is injected and the volumes resume. "Decided" is when the successor's `zalstore_txns_inherited` is 0. Each key must then be whole or absent, and writable. |
 | `LeaderOutage` | "Served" is the time from the fault until a new put and a get of it have succeeded. |
 | `VolumeOutage` | Runs also without the gateway's cache, so that every get reads a volume. |
 | `TwoVolumesDestroyed` | No cache. All keys are read before the repair, and a deep `fsck` follows it. |

@@ -45,6 +45,30 @@ Admitted requests are slow in the first seconds of an overload: up to 5 s above,
 | 4 KB | 67 µs | 30 µs | **45%** | 40% |
 | 400 KB | 309 µs | 34 µs | **11%** | 10% |
 
+### Repetition
+
+d35c05e7 ran three times on an idle machine, but with only 10 cores per cluster, including its generator, and the data on a tmpfs. The peaks therefore differ from those above.
+Goodput is that of all 12 s, with that of the last 4 s in parentheses. A recovery of 6 s means that none was seen.
+
+| Bottleneck | Peak, ops/s | Dropped, % | Goodput of gets, % | Of puts, % | Slowest put, s | Slowest refusal, s | Recovery, s |
+|---|---|---|---|---|---|---|---|
+| volumes, 400 KB, 2x | 2,500; 2,549; 2,648 | 0 | 138 (188); 142 (112); 129 (204) | 77 (77); 71 (74); 81 (128) | 8.5; 4.8; 10.6 | 0.7; 0.9; 0.8 | 3; 1; 6 |
+| volumes, 400 KB, 10x | 2,852; 2,737; 2,620 | 2; 18; 17 | 153 (157); 121 (121); 162 (164) | 38 (27); 57 (68); 48 (30) | 16.0; 14.4; 15.9 | 6.5; 4.4; 5.4 | 6; 3; 6 |
+| leader, 4 KB, 2x | 10,453; 9,097; 9,259 | 66; 41; 35 | 41 (5); 103 (137); 103 (119) | 31 (0); 78 (53); 97 (101) | 12.7; 5.1; 2.9 | 10.0; 1.0; 1.6 | 6; 2; 6 |
+| gateway, 4 KB, 2x | 13,142; 12,526; 16,320 | 50; 49; 60 | 67 (81); 54 (49); 55 (60) | 66 (85); 52 (48); 56 (62) | 4.1; 4.4; 3.5 | 3.4; 3.7; 3.2 | 6; 2; 6 |
+| gateway, 400 KB, 2x | 2,443; 2,760; 2,612 | 0 | 156 (192); 131 (117); 148 (171) | 55 (3); 45 (10); 42 (18) | 14.2; 16.2; 15.9 | 8.7; 6.7; 11.7 | 6; 6; 6 |
+
+**The leader's first run had 10,062 errors other than `SlowDown`.** Their messages were not kept, and the cause is unknown. In that scenario the gateway and 6 volumes share 2 cores.
+No other run had such an error. The last row is [the cost of letting gets pass puts](../gateway-scheduling.md#the-cost-in-an-overload).
+
+In the same runs, without an error:
+
+| Case | Get p99 of the others before; during, ms | Put p99 |
+|---|---|---|
+| A flood of 4,000 puts, of which 9,400 to 10,200 per second were served | 5; 183, 214, 198 | 5 to 7; 363, 483, 438 |
+| 15,000 stalled downloads | 3 to 4; 8, 3, 3 | 17 to 18; 24, 18, 21 |
+| 15,000 stalled uploads | 3 to 4; 6, 4, 9 | 15 to 22; 24, 20, 28 |
+
 ### One access key floods
 
 The other key sends 2,000 requests of 4 KB a second, and had no error. The cluster has 16 cores, and each sender 8.
