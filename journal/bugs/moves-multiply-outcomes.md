@@ -12,4 +12,4 @@ drift apart. Adding it only once needs a mark on imported outcomes, and a model 
 
 **Wrong guess.** The first test moved slots around a ring of 3 cells, and passed without the fix. Rows multiply only when a cell receives those that the others have exchanged among themselves.
 
-**Test.** `TestMoveCopiesOneRowOfEachOutcome` and `TestOnlyOutcomesThatALaterRowCoversAreRemoved`. `TestMovesBackAndForthStoreNoOutcomeAgain` is expected to fail.
+**Test.** `TestMoveCopiesOneRowOfEachOutcome` and `TestRepeatedOutcomesAreMergedIntoTheirFirstRow`. `TestMovesBackAndForthStoreNoOutcomeAgain` is expected to fail.

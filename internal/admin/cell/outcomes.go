@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -46,33 +45,33 @@ func (m *mover) readOutcomePages(ctx context.Context) (pages []*protocol.Outcome
 		}
 		pages, position = append(pages, page), page.End
 		if page.IsLast || len(pages) == maxOutcomePageCount || time.Since(startTime) > maxOutcomeReadDuration {
-			return removeSupersededOutcomes(pages), nil
+			return mergeRepeatedOutcomes(pages), nil
 		}
 	}
 }
 
-// removeSupersededOutcomes removes each outcome whose request has a later row with equal content and no earlier expiry,
-// and merges empty pages into their successors. Each import extends an expiry, so a cell would otherwise store all rows
-// of an outcome again whenever it returns.
+// mergeRepeatedOutcomes merges a request's consecutive rows with equal content into the first, which gets their latest
+// expiry, and merges empty pages into their successors. Each import extends an expiry, so a cell would otherwise store
+// all rows of an outcome again whenever it returns.
 //
-// The destination gets the later row before it accepts the slots, because a sealed source stores no outcome of theirs.
-func removeSupersededOutcomes(pages []*protocol.OutcomePage) (result []*protocol.OutcomePage) {
-	laterByRequestID := map[string]*protocol.MovedOutcome{}
-	for _, page := range slices.Backward(pages) {
+// The destination can accept the slots after any page, so no row may move to a later page.
+func mergeRepeatedOutcomes(pages []*protocol.OutcomePage) (result []*protocol.OutcomePage) {
+	previousByRequestID := map[string]*protocol.MovedOutcome{}
+	for _, page := range pages {
 		var kept []*protocol.MovedOutcome
-		for _, moved := range slices.Backward(page.Outcomes) {
-			later := laterByRequestID[string(moved.RequestId)]
-			if later == nil || later.RemainingMillis < moved.RemainingMillis || !bytes.Equal(later.Outcome, moved.Outcome) {
-				laterByRequestID[string(moved.RequestId)], kept = moved, append(kept, moved)
+		for _, moved := range page.Outcomes {
+			previous := previousByRequestID[string(moved.RequestId)]
+			if previous != nil && bytes.Equal(previous.Outcome, moved.Outcome) {
+				previous.RemainingMillis = max(previous.RemainingMillis, moved.RemainingMillis)
+			} else {
+				previousByRequestID[string(moved.RequestId)], kept = moved, append(kept, moved)
 			}
 		}
-		slices.Reverse(kept)
-		if page.Outcomes = kept; len(kept) == 0 && len(result) > 0 {
-			result[len(result)-1].Start = page.Start
-		} else {
-			result = append(result, page)
+		page.Outcomes = kept
+		if last := len(result) - 1; last >= 0 && len(result[last].Outcomes) == 0 {
+			page.Start, result = result[last].Start, result[:last]
 		}
+		result = append(result, page)
 	}
-	slices.Reverse(result)
 	return result
 }
