@@ -84,6 +84,17 @@ The separate runs:
 - An imported chunk keeps the write ID of another cell, which could collide in a gateway's cache. The cache uses the cell and the replica's own transaction.
 - A bucket with all settings at their limits could exceed the size of a delivery, and block all later changes. By the limits in the code, it stays below that.
 
+## Review of the later changes
+
+The reviewer then read 19 commits to these features, up to b82e105a, and their changes to tests. No test was weakened.
+
+One fault appeared, by reading only. a01b922d [merges the outcomes that moves repeat](bugs/moves-multiply-outcomes.md). A repeated commit can extend an outcome after the slots
+are sealed, so the covering row could lie past the last row that the move sends. b82e105a merges into the first row instead.
+
+On b82e105a, 6,000 versioned puts and 300 uploads passed 6 moves of all slots among 3 cells, with the command killed and repeated. All 18,000 retries returned the first
+version ID and created no version, and `fsck --deep` was clean. That run had passed on a01b922d too, so it does not show the fault. A seventh run of the combined workload, with 345 writes and a
+restore of both cells, also held.
+
 ## Not tried
 
 Partitions, power loss, clocks that differ, full disks, `volume dismiss`, the restore of a mirror's destination, and an upgrade under these features.
