@@ -3,6 +3,8 @@
 **Problem.** Five minutes of photos at 2,200 operations per second, with deletes, compaction and repair, had a put p99 of 565 ms. The limits are 100 ms for puts and
 25 ms for gets, at 70% of the disk's rate. It was unknown whether the store or the disk was late.
 
+**Result.** The limits are [missed at 70%](#at-70-of-the-sustained-rate) of a virtual disk's rate, where plain I/O without the store misses them too. They held in one run at 35%.
+
 ## Method
 
 The load was that of `tools/measure-background-work --uniform --delete-percent 9`, on an idle machine with 32 cores, with a gateway cache of 32 MB. A volume was killed
@@ -37,9 +39,9 @@ The virtual disks differ. Disk A wrote 45 GB at 2.3 GB/s without slowing down. D
 - **The last row is an overload, by mistake.** Its rate was 70% of disk A's, but it ran on disk B, for which it is 115%. 23,348 requests failed, and their errors were not recorded. Repair and
   compaction yielded, to 11,963 copies and 89 MB.
 
-No code was changed for the tail. **The goal is not shown:** the runs that met the limits wrote 15% of what their disk can, and none ran at 70% of a sustained limit.
+No code was changed for the tail. The runs that met the limits wrote only 15% of what their disk can.
 
-## At 70% of the measured write rate
+## A wrong calibration
 
 `tools/measure-sustained-load` first wrote with 4 direct writers for 24 s. It then ran the mix for 120 s with 9% deletes, at the rate whose replicas are 70% of the last 8 s. **All three
 runs were overloads, and missed both limits.** No answer was wrong.
@@ -51,9 +53,59 @@ runs were overloads, and missed both limits.** No answer was wrong.
 | 1,695; 1,649; 1,644 | 7,991; 7,007 | 108,687 | 8,651; 64 | 38; 185 | 20; 95 | 22% |
 
 - **The method was wrong.** The gets ask for 2.2 times the bytes that the puts write, and the calibration had no reads. Closed loops of the mix without the volumes' caches reached only 4,700 to 7,400
-  requests per second on that machine. The tool now calibrates with readers and writers in the mix's ratio, and has not run on an idle machine since.
+  requests per second on that machine. The calibration also overwrote the same 256 MB, which a host's cache can absorb. The tool now writes new files, beside readers in the mix's ratio.
 - The plain probes alone exceeded both limits, so these runs say nothing about the store's share.
 - Nearly all failures were `SlowDown` for puts and deletes. 70 puts got `ServiceUnavailable` in the second run, and a few timed out in the first. Gets failed only there, 892 times.
-- Admitted puts took up to 29 s. The cause of that queue was not examined, and the counts of the background work were not recorded.
+- Admitted puts took up to 29 s, for [the reason below](#why-an-overload-gave-puts-of-29-s). The counts of the background work were not recorded.
 
-The goal is still **not shown.**
+## At 70% of the sustained rate
+
+    CALIBRATION_SECONDS=45 LOAD_SECONDS=120 tools/measure-sustained-load
+
+8479172f ran on an idle machine with 32 cores, without the volumes' caches. One calibration served all runs: 560, 502 and 384 MB/s of writes in its three parts, beside 2.25 times
+as many bytes of reads. So 70% are 1,866 requests per second. No answer was wrong. Latencies are in ms.
+
+| load | failed | p50; p99 of puts | p50; p99 of gets | p50; p99 of the write probe | the read probe | repair copies; compacted MB; scrubbed replicas | cores withheld |
+|---|---|---|---|---|---|---|---|
+| 70% for 120 s | 0 | 21; **1,024** | 4; **74** | 2; 69 | 1; 37 | 30,319; 616; 14,198 | 4% |
+| the same | 183 (`SlowDown`) | 18; **4,358** | 3; **1,130** | 2; 176 | 1; 119 | 36,648; 804; 6,183 | 0% |
+| the same | 0 | 24; **2,040** | 4; **105** | 3; 140 | 1; 67 | 38,003; 634; 11,908 | 3% |
+| 35% for 70 s | 0 | 13; 75 | 3; 14 | 2; 11 | 1; 7 | 36,427; 373; 8,244 | 1% |
+| fio at 70% for 110 s, without the store | | 1; **246** | 0; **46** | 1; 105 | 1; 56 | | not recorded |
+
+fio had Poisson arrivals of direct requests of 400 KiB, at the mix's rates: 266 MB/s of synced writes to 6 files, and 589 MB/s of random reads. Its row has the latency of single requests, from
+their submission. Most repair copies are the small objects that fragment the segments.
+
+- **The disk misses both limits by itself.** One plain synced write has a p99 of 246 ms at that load, and a put needs three syncs in sequence. The probes' p99 is the same with fio as with the store.
+- **The disk's rate is not steady.** In the quiet half of the periods of 10 s, the median second had a p99 of 28 to 50 ms for puts and 8 to 14 ms for gets. In between, the probes took up to 0.6 s, and a
+  backlog built up for seconds. The host probably throttles the writes whenever its cache is full; that cannot be seen from the guest.
+- **The store's p99 is 4 to 18 times fio's for puts.** The slow puts have ordinary sizes, and spend 65 to 78% of their time in the stage, which includes a volume's write queue. fio's figure omits the
+  wait for its 16 slots per file, so it is a lower bound of the disk's share. How much of the rest is the store's is not known.
+- **The store adds little traffic.** The device wrote 40 to 41 GB and read 64 to 65 GB per run. The mix accounts for 32 and 71 GB, the initial keys for 3 GB of writes, and the probe for up to 2. It also discarded
+  17 to 19 GB, which fio did not. A run without discards was not made.
+
+No code was changed. No store can hold these limits on this disk at 70%, and a disk with a steady rate was not available.
+
+An earlier series on another machine lost the store's latencies to a mistake in a script. Its calibration gave 650, 291 and 418 MB/s. The p99 of the write and read probes was 48 and 25, 50 and 30, and 80 and 40 ms at 70%,
+12 and 7 ms at 35%, and 198 and 101 ms at 150%, where 11,153 requests failed in 40 s. A closed loop of 256 requests slowed down after 12 s there: its put p99 rose from 270 to 700 ms, and the write probe's was 129 ms.
+
+## Why an overload gave puts of 29 s
+
+**Guess:** only puts of over 4 MiB, which may wait 40 s for the link. That was wrong: smaller ones wait as long.
+
+A gateway stages at most 128 MiB at a time. Further writes [start in the order of their deadlines](bugs/put-deadline-in-the-window.md), and a deadline grows with the size, by the transfer time at 64 KiB/s.
+A third of it counts, which is 5 s per MB. While the queue never empties, a photo of 4 MiB therefore lets newer small ones pass for 21 s, however short that queue is. The limiter counts requests,
+so it sees a normal mean latency.
+
+The reproduction had one gateway on 4 busy cores, and a loop device whose writes a cgroup limited to 200 MB/s. The mix offered 150% of that for 18 s, with 9% deletes. The variant gives all puts of
+one chunk the same timeout in `newWindowEntry`'s order. The two alternated.
+
+| order | p50 of puts, s | p99 | slowest | mean wait before the stage, up to 0.25 MB | 3 to 4.2 MB | refused writes |
+|---|---|---|---|---|---|---|
+| by deadline (kept) | 2.5; 2.4; 2.5 | 13.2; 12.1; 11.9 | 23; 20; 20 | 0.17; 0.17; 0.23 | 12.0; 10.2; 9.3 | 1,265; 1,333; 1,877 |
+| by arrival | 2.8; 4.4; 2.5 | 6.2; 7.0; 4.7 | 7.1; 7.4; 5.0 | 1.1; 2.0; 0.6 | 1.7; 2.5; 1.1 | 2,496; 2,620; 2,165 |
+
+Arrival order halves the p99, but refuses 1.9 times as many writes, and fails `TestPhotoPassesQueuedLargePutsOnASlowLink`: large puts then make photos expire on a slow link. So the order stays. Not built: scaling
+the advantage of small puts by the window's measured rate, which would keep it on slow links and shorten it on fast ones.
+
+Refusals were quick in both orders. At most 4 of a run's refused puts took 1 s or more, and those at most 1.2 s.

@@ -263,3 +263,34 @@ The method is that of the previous section, and so is the unit.
 
 - Both kinds of puts meet their goal, and the mix of photos meets that against SeaweedFS. The photos' two results hold for the medians, but not for the worst runs.
 - The mix of photos ran at the disk's sustained rate with both builds, so its closed loop waited for the disk. The new build's get p99 was higher in all three pairs there, and its put p99 lower.
+
+## The two mixes against their floors
+
+`perf record -g` sampled the servers of 8479172f for 4 s, in the workloads `mix` and `mix-small`. A sample belongs to the first row that matches a frame of its stack, with allocation, sockets and the scheduler tested first.
+The cells are µs per operation, scaled to the processes' CPU time. The sampling and a contended host raise the totals above the published ones, least in the third runs.
+
+| | photos, at 3,154; 3,749; 4,419/s | 4 KB, at 32,038; 35,924; 54,926/s |
+|---|---|---|
+| chunk cipher | 166; 170; 154 | 4; 5; 5 |
+| MD5, GMAC and CRC32C | 171; 163; 168 | 2; 2; 2 |
+| TLS between nodes | 26; 26; 23 | 8; 8; 7 |
+| the kernel's copies | 155; 149; 130 | 4; 4; 4 |
+| other time in socket calls, with loopback delivery | 374; 408; 346 | 104; 84; 56 |
+| file system calls | 52; 64; 47 | 7; 7; 6 |
+| other time in system calls and interrupts | 76; 69; 55 | 17; 18; 17 |
+| the scheduler, channels and the monitor thread | 319; 279; 218 | 81; 70; 56 |
+| allocation, collection and page faults | 51; 54; 40 | 15; 15; 14 |
+| RPC code | 140; 135; 116 | 39; 38; 34 |
+| HTTP, S3 and SigV4 | 58; 59; 51 | 32; 34; 32 |
+| the client's code | 71; 62; 62 | 21; 20; 20 |
+| coordinators' and volumes' own code | 69; 63; 61 | 20; 22; 20 |
+| **total** | 1,729; 1,698; 1,474 | 356; 323; 274 |
+| gateways; volumes; coordinators in the third run | 927; 381; 166 | 176; 57; 42 |
+| goal; floor | 1,090; 540 | 197; 80 |
+
+In the third runs:
+
+- **Photos pay 820 µs for their bytes,** in the first five rows. The floor has about 500 for those, from each primitive alone with warm caches on a faster processor. The goal would leave 270 µs for the rest, which takes 650.
+  That is paid per request and per wake-up. The disk limits the rate, so nodes sleep between requests and batches are small: the same rows take 200 µs at 4 KB and 12 times the rate.
+- **At 4 KB, the kernel and the primitives take 97 µs,** which is 1.2 times the floor. The floor has no wake-ups and almost no Go code, and those are the gap: 56 and 120 µs. The goal needs 77 less, which is 44% of the two.
+- No change was made. The Go code [has no hot spot](rest-of-a-get.md), and what remains is a [vector cipher](vector-gcm.md), which was rejected, and the [second sync](second-sync.md), which safety needs.
