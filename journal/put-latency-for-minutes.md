@@ -77,14 +77,14 @@ fio had Poisson arrivals of direct requests of 400 KiB, at the mix's rates: 266 
 their submission. Most repair copies are the small objects that fragment the segments.
 
 - **The disk misses both limits by itself.** One plain synced write has a p99 of 246 ms at that load, and a put needs three syncs in sequence. The probes' p99 is the same with fio as with the store.
-- **The disk's rate is not steady.** In the quiet half of the periods of 10 s, the median second had a p99 of 28 to 50 ms for puts and 8 to 14 ms for gets. In between, the probes took up to 0.6 s, and a
+- **The disk's rate is not steady.** In the quiet half of the periods of 10 s, the median second had a p99 of 28 to 50 ms for puts and 8 to 13 ms for gets. In between, the probes took up to 0.6 s, and a
   backlog built up for seconds. The host probably throttles the writes whenever its cache is full; that cannot be seen from the guest.
 - **The store's p99 is 4 to 18 times fio's for puts.** The slow puts have ordinary sizes, and spend 65 to 78% of their time in the stage, which includes a volume's write queue. fio's figure omits the
   wait for its 16 slots per file, so it is a lower bound of the disk's share. How much of the rest is the store's is not known.
 - **The store adds little traffic.** The device wrote 40 to 41 GB and read 64 to 65 GB per run. The mix accounts for 32 and 71 GB, the initial keys for 3 GB of writes, and the probe for up to 2. It also discarded
   17 to 19 GB, which fio did not. A run without discards was not made.
 
-No code was changed. No store can hold these limits on this disk at 70%, and a disk with a steady rate was not available.
+No code was changed. No store that syncs can hold these limits on this disk at 70%, and a disk with a steady rate was not available.
 
 An earlier series on another machine lost the store's latencies to a mistake in a script. Its calibration gave 650, 291 and 418 MB/s. The p99 of the write and read probes was 48 and 25, 50 and 30, and 80 and 40 ms at 70%,
 12 and 7 ms at 35%, and 198 and 101 ms at 150%, where 11,153 requests failed in 40 s. A closed loop of 256 requests slowed down after 12 s there: its put p99 rose from 270 to 700 ms, and the write probe's was 129 ms.
@@ -108,4 +108,4 @@ one chunk the same timeout in `newWindowEntry`'s order. The two alternated.
 Arrival order halves the p99, but refuses 1.9 times as many writes, and fails `TestPhotoPassesQueuedLargePutsOnASlowLink`: large puts then make photos expire on a slow link. So the order stays. Not built: scaling
 the advantage of small puts by the window's measured rate, which would keep it on slow links and shorten it on fast ones.
 
-Refusals were quick in both orders. At most 4 of a run's refused puts took 1 s or more, and those at most 1.2 s.
+Refusals were quick in both orders. About 20 or fewer of a run's refused puts took 1 s or more, and the slowest 2 s.

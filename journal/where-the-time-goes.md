@@ -290,7 +290,7 @@ The cells are µs per operation, scaled to the processes' CPU time. The sampling
 
 In the third runs:
 
-- **Photos pay 820 µs for their bytes,** in the first five rows. The floor has about 500 for those, from each primitive alone with warm caches on a faster processor. The goal would leave 270 µs for the rest, which takes 650.
+- **Photos pay 820 µs for their bytes,** in the first five rows. The floor has under 500 for those, from each primitive alone with warm caches on a faster processor. The goal would leave 270 µs for the rest, which takes 650.
   That is paid per request and per wake-up. The disk limits the rate, so nodes sleep between requests and batches are small: the same rows take 200 µs at 4 KB and 12 times the rate.
 - **At 4 KB, the kernel and the primitives take 97 µs,** which is 1.2 times the floor. The floor has no wake-ups and almost no Go code, and those are the gap: 56 and 120 µs. The goal needs 77 less, which is 44% of the two.
 - No change was made. The Go code [has no hot spot](rest-of-a-get.md), and what remains is a [vector cipher](vector-gcm.md), which was rejected, and the [second sync](second-sync.md), which safety needs.
