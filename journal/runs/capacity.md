@@ -28,6 +28,24 @@ and [scale.md](scale.md).
   29 minutes at the 17,000 replicas/s of [one machine](scale.md#audit-and-repair-under-load), and 80 to 100 minutes at the
   rate of [coordinators with 8 cores](separate-machines.md#the-peak).
 
+## The target of 16 cells
+
+The basis is [a full cell](scale.md#a-cell-of-19-billion-keys) and [16 cells of stub volumes](cells.md#up-to-3008-stub-volumes). Photos were not measured at that size.
+
+| quantity | calculation |
+|---|---|
+| cells | 30 billion keys at 1.9 billion each. The rate alone would need 3, at 42,800 puts/s each and without slack. |
+| gateway cores | 820,000 operations/s at the 0.9 ms above are 740 cores. Sixteen cells add 232 µs per get and 344 µs per put, or 200 cores. |
+| gateway machines | 408 GB/s leave them, for users and 3 replicas. On 80 links of 100 Gbit/s that is 41%, as with one cell. |
+| connections | 2 per volume were measured, and the limit is 7. With 5,920 more of them, a gateway had 314 MiB more. |
+| coordinator cores | A leader used up to 3.4 with one client, whose calls batch well. With 80 gateways, each sends a cell 560 gets/s. At 112 per second, a get cost the coordinators 260 µs, which would be 12 cores per cell. |
+| store | 133 bytes per key |
+| cache | 3.7 GiB of filters and indexes, in a share of about three quarters |
+| disk reads | one per lookup, with 2 of 3 coordinators left |
+| disk writes | a quarter of the figure above |
+| audit, rebuild, backup | the measured rows per second. The lower time of a rebuild is its limit of 128 MiB/s. |
+| repair | at least one scan, and 12 TB at 32 MiB/s on each of 187 volumes. The upper time is that of the earlier runs above. |
+
 ## Free space
 
 The model below runs the real placement and planners on 300 disks of 16 TB, in chunks of 10 GB, with 0.1 GB/s of puts and 1

@@ -7,6 +7,8 @@ section says **8 cores** and 32 GiB. [separate-machines.md](separate-machines.md
 ```sh
 scale() { CGO_ENABLED=0 go test -tags scale -v -timeout 1h ./test/scale -run "$@"; }
 scale CoordinatorCost -coordinator-cores 8 -phase 8s -lookup-rate 120000    # for a603ce5: -zalstore FILE -first-release
+scale FullCell -phase 4s -repeated-million-keys 1900 -coordinator-cores 8 -metadata-cache-size 16GiB
+scale WholeScans -phase 4s -distinct-million-keys 10 -coordinator-cores 8 -metadata-cache-size 16GiB
 scale StoreAlone -phase 5s -repeated-million-keys 3000
 scale Scans -cgroup DIR -phase 8s -elections 1
 scale 'Volumes|Placement' -idle 30m -concurrency 64
@@ -24,6 +26,42 @@ The tests of the metadata share their data:
   Latency counts from the scheduled start.
 - **A store of repeated tables** has the depth, filters and indexes of a real one. The tables of a level are hard links to
   one file, so the page cache holds its rows, and **no lookup waits for a disk**.
+
+## A cell of 1.9 billion keys
+
+`TestFullCell` at commit ccf17326 ran 3 coordinators of 8 cores with repeated tables of encrypted rows, at 6,250 puts and 45,000 uniform lookups per second. A second cell owns half of the slots, whose rows
+the first has too. A cancelled import makes it drop them, through the code that drops a released copy. Two builds alternated, which differ only in the drop's batch: the first three values of a field have 64, and the others 256.
+
+| phase | thousand per second | put p99, ms | lookup p99, ms |
+|---|---|---|---|
+| closed loop of 2,048 puts | 42.6, 44.0, 42.9; 40.4, 46.5, 37.4 | 78, 77, 76; 78, 65, 112 | |
+| closed loop of 2,048 lookups | 158, 170, 182; 163, 194, 161 | 66, 63, 57; 68, 60, 64 | 36, 29, 28; 31, 29, 29 |
+| no background work | | 61, 37, 39; 47, 36, 46 | 24, 10, 11; 20, 9, 18 |
+| the first 4 s of an export's sum | | 72, 50, 41; 55, 42, 79 | 31, 19, 16; 23, 17, 45 |
+| the first 4 s of an audit | 1,265, 1,323, 1,240; 1,117, 1,188, 995 rows | 60, 80, 72; 67, 80, 65 | 22, 39, 38; 40, 41, 23 |
+| no background work again | | 73, 59, 40; 67, 58, 57 | 34, 26, 14; 38, 30, 22 |
+| the first 8 s of a drop | 6.9, 8.0, 7.7; **11.2, 11.6, 11.6** rows | 51, 37, 39; 50, 48, 43 | 24, 18, 23; 20, 21, 20 |
+
+**A drop does not raise the p99** beyond its range without one. Its pacer allows 16,000 rows per second, but each batch waits for its commit, so batches of 64 reached under half of that.
+Batches of 256 gain 1.5 times and were kept, except for uploads, whose removals can be large. Dropping the 2.8 billion keys of a growth to 16 cells would take 67 hours, against the design's 49.
+A slower log lowers the rate further, and stripes and uploads were not measured.
+
+`TestWholeScans` at commit 0d08f3a8 ran the same load on 10 million distinct keys of 133 bytes on a tmpfs, and 11.8 million in the rebuild:
+
+| phase | seconds | put p99, ms | lookup p99, ms |
+|---|---|---|---|
+| no background work, just after the start | 4 | 65, 75, 70 | 33, 47, 37 |
+| an export's sum | 9.9, 9.4, 9.3 | 57, 62, 45 | 24, 26, 15 |
+| backup | 46.0, 44.6, 42.5 | 63, 57, 53 | 31, 28, 25 |
+| rebuild of a follower, until it is ready | 30.8, 27.7, 17.7 | 58, 57, 40 | 26, 28, 12 |
+
+- **The lookups' p99 is high without a known cause.** The first guess was the shared disk, or the store's size, but it is as high on a small store in memory. It includes the delays of the generator, one process with 4,096 goroutines and the stubs.
+- **A backup's verification built a dump's description of every row,** which was 7.2 of its 17.4 s in a profile. It now only decodes the object rows. Single runs on a busy machine went from 172,000 to 260,000 rows per second. It still uses one core.
+- **An export's sum reads one snapshot,** for an extrapolated 30 minutes. It keeps the tables that compaction replaces meanwhile, starts again after an election, and continues after the move's cancellation. This was left as it is, because the copy takes longer.
+- **A rebuilt follower once answered that a key did not exist.** That was the test's fault. Its rows are ingested past the log, and the log was still whole, so the follower replayed it and restored no checkpoint. The test now fills the log first, and requires a restored checkpoint.
+- **The first drops ran beside the audit,** which continues when its volume's heartbeats stop. The stub now refuses its calls too. Only exploratory runs were affected.
+
+The sections below are of earlier builds, whose ingested rows had no encryption header.
 
 ## CPU time of a coordinator
 
