@@ -294,3 +294,36 @@ In the third runs:
   That is paid per request and per wake-up. The disk limits the rate, so nodes sleep between requests and batches are small: the same rows take 200 µs at 4 KB and 12 times the rate.
 - **At 4 KB, the kernel and the primitives take 97 µs,** which is 1.2 times the floor. The floor has no wake-ups and almost no Go code, and those are the gap: 56 and 120 µs. The goal needs 77 less, which is 44% of the two.
 - No change was made. The Go code [has no hot spot](rest-of-a-get.md), and what remains is a [vector cipher](vector-gcm.md), which was rejected, and the [second sync](second-sync.md), which safety needs.
+
+## Against the first working version
+
+The product code of b82e105a alternated three times with [39445c7](baseline.md) on an idle machine, with today's generator. No request failed. The first version has no encryption, no mark
+syncs and no timer slack. Its writes are buffered, and the kernel's workers are omitted for both.
+
+    DURATION=5s SERVER=PATH tools/measure-workloads zalstore memory mix-small puts-small mix puts
+
+| workload | 39445c7, µs | b82e105a | 39445c7, operations/s (get p99, put p99 in ms) | b82e105a |
+|---|---|---|---|---|
+| gets of photos | 1,940; 1,770; 1,749 | 655; 688; 672 | 12,906 (28); 14,398 (21); 14,414 (21) | 25,851 (12); 24,437 (12); 25,152 (12) |
+| mix of 4 KB | 512; 488; 499 | 235; 242; 239 | 44,888 (12, 26); 48,706 (12, 23); 47,216 (11, 23) | 63,288 (6, 25); 61,757 (6, 24); 61,947 (7, 25) |
+| puts of 4 KB | 921; 911; 913 | 441; 494; 463 | 18,775 (22); 19,485 (21); 19,135 (22) | **13,688** (26); **12,304** (30); **12,983** (28) |
+| mix of photos | 3,324; 2,904; 3,315 | 1,274; 1,348; 1,307 | 3,414 (42, 688); 5,328 (19, 223); 3,678 (39, 561) | 5,699 (34, 272); 2,582 (72, 387); 5,840 (22, 171) |
+| puts of photos | 12,508; 14,302; 9,286 | 4,335; 4,198; 4,421 | 312 (317); 284 (561); 344 (266) | 392 (270); 631 (244); 483 (281) |
+
+- The CPU times are within 7% of those of 6e0ee513. 33daf671 and SeaweedFS were not run again, so their ratios stay those of that series.
+- **Small puts have not regained the first version's rate.** They take half of its CPU time, but the closed loop waits for the [second sync](second-sync.md) and the [group commit](group-commit.md).
+- In the saturated mix of photos, the get p99 follows the disk in both builds: it is lowest in the runs that had burst allowance left. The six runs do not show that either build has a worse tail at an equal rate, nor exclude it.
+
+### With 30 volumes, and at 60% of the load
+
+These followed each run of b82e105a, for 4 s after 3 s, with 1,500 photos. No other build ran them, and a saturated mix of photos on 30 volumes was not measured.
+
+| mix | volumes | operations/s | µs | get p99; put p99, ms |
+|---|---|---|---|---|
+| 4 KB at 60% | 6 | 37,881; 37,013; 37,130 | 285; 289; 277 | 6; 18 to 20 |
+| 4 KB, saturated | 30 | 48,638; 48,677; 47,994 | 346; 347; 356 | 6; 29 to 30 |
+| 4 KB at 60% | 30 | 29,144; 29,182; 28,625 | 411; 407; 420 | 6; 27 to 29 |
+| photos | 6 | 1,562; 1,584; 1,604 | 1,684; 1,921; 1,749 | 9; 28 to 34 |
+| photos | 30 | 1,604; 1,608; 1,585 | 1,980; 2,149; 1,987 | 9; 27 to 29 |
+
+At 4 KB, 30 volumes cost 1.45 times as much, the lower load 1.19 times, and both 1.72 times. For photos, the factors are 1.14, 1.34 and 1.52. So the saturated figures with 6 volumes understate a production cluster's cost.
