@@ -207,8 +207,57 @@ The same comparison had 18 runs of zones, at 60% of the capacity. *Outage* is it
 | 4 KB, the leader's loses power, open loop | 10,995 to 12,256 | 74; 73; 68; 87; 52; 73 | 1,152 to 1,298 | 33; 20; 21; 44; 22; 39 | 12; 25; 17; 17; 25; 12 | 28; 12; 11; 15; 20; 16 | 71 to 89 | 39 to 81 | 39 to 79 |
 | photos, the same | 1,836 to 2,249 | 48; 49; 43; 39; 47; 38 | 1,162 to 1,304 | 14 in all | 31; 19; 17; 15; 14; 15 | 13; 15; 13; 12; 13; 12 | 61 to 76 | 113; 80; 75; 70; 75; 75 | 52 to 76 |
 
-In the second series, the return had exceeded a limit in 12 of 18 runs. Now 2 did, at a lower load. **The main cause was neither repair nor catch-up:** two gateways carry the load of three until the third rejoins,
+In the second series, the return had exceeded a limit in 12 of 18 runs. Here 2 did, at a lower load, but 9 in [the fourth series](#fourth-series). The main cause was probably neither repair nor catch-up: two gateways carry the load of three until the third rejoins,
 and at 90% of their capacity gets waited for puts. With 4 KB, the return is mostly faster than the outage before it.
 
 On 4 shared cores, a return from a power loss had a peak of 194 ms in its first 0.3 s, while its 6 processes started, and one from a partition had none. That contention belongs to a test on one machine, and
 probably explains the 31 ms above. The 28 ms of one rejoin were not examined. Its gateway starts without connections then.
+
+## Fourth series
+
+b82e105a, with `tools/measure-failover 3` on a virtual machine with 32 cores, after 56 GB of its memory had been touched. The method was fixed beforehand: photos run at 80% of the open-loop capacity, and 4 KB at
+80% of a closed loop's rate. Zones have 60% of the same. These are all 69 runs, and no request failed. *Recovery* has windows of at least 300 requests, and *strict* those of 0.1 s, as in the earlier series.
+
+| objects | fault | coordinators | closed loop, ops/s | offered ops/s | gateway CPU before, % | get p99 before | slowest get | get p99.9 | get recovery | strict | put p99 before | slowest put | put p99.9 | put recovery | strict |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 4 KB | leader killed | 3 | 23,743; 24,593; 25,398 | 18,995; 19,675; 20,318 | 87; 86; 92 | 10; 7; 23 | 26; 20; 37 | 23; 17; 23 | 0; 0; 0 | 0; 0; 0 | 21; 16; 35 | 81; 73; 83 | 75; 72; 81 | 0; 0; 0 | 0; 0; 0 |
+| 4 KB | leader killed | 5 | 23,029; 22,796; 24,436 | 18,423; 18,237; 19,549 | 88; 87; 88 | 21; 12; 17 | 30; 26; 36 | 24; 21; 23 | 0; 0; 0 | 0; 0; 0 | 36; 24; 30 | 92; 80; 79 | 89; 79; 77 | 0; 0; 0 | 0; 0; 0 |
+| 4 KB | leader paused | 3 | 23,685; 26,882; 27,935 | 18,948; 21,505; 22,348 | 87; 89; 89 | 10; 7; 9 | 40; 53; 54 | 37; 42; 50 | 500; 1,000; 700 | 500; 1,000; 700 | 22; 15; 19 | 549; 564; 561 | 547; 562; 561 | 700; 1,100; 800 | 700; 1,100; 800 |
+| 4 KB | leader paused | 5 | 22,081; 23,131; 24,663 | 17,665; 18,505; 19,730 | 84; 88; 88 | 12; 17; 14 | 48; 41; 44 | 36; 33; 36 | 800; 700; 1,000 | 800; 700; 1,000 | 25; 32; 27 | 560; 554; 584 | 558; 553; 583 | 800; 700; 900 | 800; 700; 900 |
+| 4 KB | volume killed | 3 | 23,982; 27,323; 27,250 | 19,186; 21,859; 21,800 | 85; 89; 88 | 8; 7; 8 | 25; 16; 20 | 13; 14; 14 | 0; 0; 0 | 0; 0; 0 | 17; 16; 16 | 65; 95; 84 | 64; 93; 81 | 0; 0; 0 | 0; 0; 0 |
+| 4 KB | volume killed | 5 | 24,579; 23,884; 24,558 | 19,663; 19,107; 19,646 | 86; 87; 88 | 15; 12; 12 | 38; 15; 22 | 18; 13; 16 | 0; 0; 0 | 0; 0; 0 | 28; 23; 24 | 98; 72; 92 | 91; 71; 87 | 0; 0; 0 | 0; 0; 0 |
+| 4 KB | volume paused | 3 | 24,722; 26,987; 26,502 | 19,778; 21,590; 21,202 | 87; 88; 88 | 7; 8; 8 | 15; 16; 15 | 12; 14; 12 | 0; 0; 0 | 0; 0; 0 | 16; 15; 17 | 204; 214; 206 | 203; 212; 205 | 200; 200; 200 | 200; 200; 200 |
+| 4 KB | volume paused | 5 | 23,388; 23,368; 33,558 | 18,710; 18,694; 26,846 | 87; 86; 88 | 20; 10; 27 | 27; 16; 76 | 20; 12; 63 | 0; 0; 400 | 0; 0; 400 | 36; 23; 42 | 214; 212; 219 | 212; 209; 217 | 200; 200; 200 | 200; 200; 200 |
+| photos | leader killed | 3 | 3,898; 3,918; 4,383 | 2,747; 2,905; 3,089 | 72; 67; 70 | 11; 9; 9 | 21; 17; 24 | 20; 16; 21 | 0; 0; 0 | 0; 0; 0 | 50; 39; 42 | 92; 78; 100 | 87; 78; 82 | 0; 0; 0 | 0; 0; 0 |
+| photos | leader killed | 5 | 4,617; 3,892; 4,994 | 3,093; 3,194; 3,181 | 76; 76; 76 | 17; 14; 9 | 27; 29; 22 | 20; 21; 22 | 0; 0; 0 | 0; 0; 0 | 55; 61; 46 | 152; 103; 103 | 106; 103; 103 | 0; 0; 0 | 600; 900; 600 |
+| photos | leader paused | 3 | 3,885; 4,637; 4,483 | 2,738; 3,268; 3,160 | 74; 76; 72 | 11; 11; 9 | 56; 56; 32 | 34; 51; 32 | 700; 700; 700 | 700; 700; 700 | 46; 71; 44 | 610; 571; 567 | 610; 571; 567 | 700; 700; 600 | 700; 700; 600 |
+| photos | leader paused | 5 | 4,293; 4,033; 4,650 | 2,876; 2,843; 2,961 | 70; 68; 70 | 10; 11; 10 | 37; 44; 37 | 32; 36; 34 | 600; 600; 600 | 600; 600; 600 | 49; 52; 50 | 577; 537; 598 | 577; 537; 598 | 600; 600; 600 | 600; 600; 600 |
+| photos | volume killed | 3 | 4,049; 4,355; 4,659 | 2,853; 2,918; 3,122 | 74; 69; 74 | 11; 9; 11 | 39; 23; 20 | 29; 18; 17 | 600; 0; 0 | 600; 0; 0 | 52; 42; 44 | 87; 139; 122 | 87; 139; 122 | 0; 0; 0 | 0; 100; 0 |
+| photos | volume killed | 5 | 4,207; 3,851; 4,052 | 2,965; 3,160; 3,498 | 78; 76; 80 | 11; 11; 13 | 23; 27; 33 | 17; 23; 21 | 0; 0; 0 | 0; 0; 0 | 64; 48; 64 | 105; 139; 143 | 105; 139; 114 | 0; 100; 0 | 0; 100; 100 |
+| photos | volume paused | 3 | 4,468; 4,934; 4,753 | 3,149; 2,987; 2,878 | 78; 68; 66 | 12; 9; 10 | 23; 39; 23 | 18; 18; 17 | 0; 0; 0 | 0; 0; 0 | 49; 44; 40 | 171; 221; 191 | 171; 221; 191 | 200; 200; 200 | 1,000; 200; 200 |
+| photos | volume paused | 5 | 4,427; 5,062; 4,716 | 3,120; 3,064; 3,497 | 75; 71; 82 | 10; 9; 13 | 31; 28; 34 | 19; 17; 32 | 0; 0; 800 | 0; 0; 800 | 58; 45; 61 | 165; 160; 170 | 165; 160; 170 | 200; 200; 200 | 200; 200; 800 |
+| photos | none | 3 | 4,659; 4,859; 4,660 | 2,967; 3,256; 3,122 | 72; 76; 69 | 11; 11; 10 | 43; 24; 18 | 23; 14; 15 | 0; 0; 0 | 0; 0; 0 | 47; 52; 45 | 218; 86; 106 | 108; 86; 72 | 0; 0; 0 | 800; 0; 0 |
+
+| runs of 24 that met the goals | slowest requests | recovery | strict recovery |
+|---|---|---|---|
+| 4 KB | 24 | 22 | 22 |
+| photos | 24 | 22 | 18 |
+
+**The recovery is missed in 4 of 48 runs, or 8 by the strict measure.** With 4 KB, puts took 1.1 s instead of 1 after a leader's pause, and gets 0.4 s instead of 0.3 after a volume's. The latter run had
+20% more load than any other. With photos, the gets' p99 exceeded its limit 0.6 and 0.8 s after a volume's fault, although no get took over 39 ms. Runs without a fault have shown such windows too, but these were not traced.
+
+### Zones in the fourth series
+
+| objects | zone | offered ops/s | gateway CPU in the return, % | slowest get | get p99.9 | get recovery | get p99: outage | return | rejoin | slowest put | put p99.9 | put recovery | put p99: outage | return | rejoin |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 4 KB | the leader's is cut off | 10,969; 12,154; 12,645 | 84; 86; 87 | 50; 52; 44 | 41; 38; 38 | 500; 200; 500 | 11; 11; 11 | 9; 10; 10 | 12; 12; 28 | 1,206; 1,254; 1,122 | 1,189; 1,254; 1,121 | 1,400; 1,400; 1,300 | 41; 40; 43 | 37; 37; 36 | 43; 42; 63 |
+| 4 KB | the leader's loses power | 10,982; 12,095; 12,499 | 86; 87; 88 | 67; 40; 57 | 37; 32; 34 | 1,200; 500; 100 | 20; 11; 10 | 19; 20; 26 | 16; 12; 16 | 1,173; 1,100; 1,169 | 1,161; 1,095; 1,141 | 2,400; 1,400; 1,400 | 72; 41; 36 | 68; 74; 91 | 45; 37; 49 |
+| 4 KB | a follower's is cut off | 10,912; 12,157; 12,607 | 86; 85; 86 | 71; 89; 72 | 12; 26; 16 | 0; 200; 0 | 25; 12; 19 | 12; 9; 10 | 14; 11; 27 | 1,274; 1,276; 1,284 | 1,262; 1,272; 1,270 | 2,100; 1,900; 2,000 | 80; 54; 74 | 40; 38; 36 | 44; 38; 53 |
+| photos | the leader's is cut off | 1,726; 2,080; 2,056 | 70; 72; 71 | 64; 43; 50 | 29; 28; 35 | 1,200; 100; 1,500 | 24; 12; 12 | 65; 12; 11 | 33; 30; 10 | 1,199; 1,175; 1,198 | 1,199; 1,175; 1,198 | 1,400; 1,600; 1,600 | 98; 55; 61 | 224; 62; 57 | 137; 114; 53 |
+| photos | the leader's loses power | 1,648; 2,040; 1,844 | 70; 72; 65 | 53; 40; 62 | 27; 34; 54 | 1,300; 1,500; 1,200 | 23; 12; 12 | 40; 13; 12 | 203; 60; 11 | 1,305; 1,300; 1,177 | 1,305; 1,300; 1,177 | 1,300; 1,500; 1,400 | 98; 57; 57 | 148; 54; 55 | 744; 186; 57 |
+| photos | a follower's is cut off | 1,755; 2,040; 2,212 | 73; 72; 76 | 40; 70; 52 | 14; 21; 15 | 0; 0; 0 | 24; 15; 12 | 44; 13; 14 | 30; 29; 20 | 1,244; 1,284; 1,378 | 1,244; 1,284; 1,378 | 1,500; 1,500; 1,600 | 106; 59; 59 | 188; 60; 78 | 118; 116; 82 |
+
+**The return or the rejoin exceeded a limit in 9 of 18 runs.** Each phase is judged by itself, which is stricter than the 10 s of the second series. With 4 KB, three runs had a get p99 of 26 to 28 ms.
+
+With photos, the three clusters of a round ran at the same time, and all missed in the first round, all missed by less in the second, and none in the third. That suggests a cause in the machine, such as the first use of
+memory for the tmpfs, but it was not established. Cold connections of the rejoining gateway, and the moves of replicas back into the zone, are not excluded.
