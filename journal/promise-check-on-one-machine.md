@@ -14,6 +14,8 @@ other test suites used the machine's remaining cores, so no time here is a bench
 | 2 | 37b44834 | 300; 12; 200 ms | 28,712 | 7; 549 | 19.0 s; 20.1 s | **failed** only because it had no old disk |
 | 3 | fce2f0e1 | 360; 13; 200 ms | 33,788 | 9; 722 | 9.4 s; 23.6 s | **failed** only because it had no old disk |
 | 4 | a01b922d | 270; 14; 200 ms | 30,715 | 8; 578 | 7.6 s; 20.0 s | **failed** only because it had no empty disk |
+| 5 | b82e105a | 2,700; 21; 100 ms | 534,154 | 88; 17,374 | 13.6 s; 19.4 s | **passed** |
+| 6 | b82e105a | 2,700; 22; 200 ms | 358,934 | 106; 17,233 | 19.3 s; 31.2 s | **passed** |
 
 | Run | Kills | Pauses | Partitions | Power losses | Wrong clocks | Damaged disks | Old disks | Empty disks | Of all, at a step |
 |---|---|---|---|---|---|---|---|---|---|
@@ -21,8 +23,29 @@ other test suites used the machine's remaining cores, so no time here is a bench
 | 2 | 12 | 9 | 14 | 15 | 13 | 7 | 0 | 1 | 16 |
 | 3 | 20 | 15 | 12 | 10 | 14 | 7 | 0 | 3 | 23 |
 | 4 | 8 | 14 | 10 | 20 | 15 | 11 | 1 | 0 | 20 |
+| 5 | 165 | 139 | 141 | 168 | 146 | 117 | 17 | 8 | 260 |
+| 6 | 145 | 164 | 146 | 173 | 196 | 99 | 23 | 25 | 285 |
 
 Runs 2 to 4 tested changes of the driver and the product, and shared the 4 cores of run 1.
+
+### The final runs
+
+Runs 5 and 6 followed the last fixes of the product. They ran at the same time on 8 cores, which were about 95% busy when sampled. Neither repeated the seed of run 1.
+
+| | Run 5 | Run 6 |
+|---|---|---|
+| Duration; size of the files at the workload's end | 55 minutes; 8.4 GB | 52 minutes; 6.3 GB |
+| Puts: acknowledged; with an unknown outcome | 123,053; 5,385 | 81,966; 3,762 |
+| Hand-overs: finished; interrupted | 123; 28 | 153; 37 |
+| Disks of coordinators: damaged; old; empty | 11; 3; 0 | 16; 5; 5 |
+| Largest error of a date | 0.9 s | 1.0 s |
+| Notifications; locked versions; mirrored objects, of which none differed | 120,577; 2,918; 29,910 | 79,072; 3,294; 19,227 |
+| After the restore: current objects; versions and markers, of which none differed | 51,735; 95,996 | 34,000; 72,535 |
+| Later writes that `retained recover` returned | 41 | 50 |
+
+In run 6, two coordinators exited on files that had been damaged while they ran, which the check permits, and the driver restarted them. Moves still
+slowed down, from 2 to 47 s at first to as much as 92 s. The data grew meanwhile, and so did the [outcomes that each move adds](bugs/moves-multiply-outcomes.md),
+which these runs did not count. The median time until a coordinator had joined stayed below 3 s in each 5 minutes of the first 35.
 
 ### What run 1 found
 
