@@ -327,3 +327,16 @@ These followed each run of b82e105a, for 4 s after 3 s, with 1,500 photos. No ot
 | photos | 30 | 1,604; 1,608; 1,585 | 1,980; 2,149; 1,987 | 9; 27 to 29 |
 
 At 4 KB, 30 volumes cost 1.45 times as much, the lower load 1.19 times, and both 1.72 times. For photos, the factors are 1.14, 1.34 and 1.52. So the saturated figures with 6 volumes understate a production cluster's cost.
+
+## Against SeaweedFS, with equal timer slack
+
+The [earlier comparison](#after-the-changes-to-scheduling) gave the timer slack only to Zalstore. It was repeated with that slack for both, on the product code of b82e105a: three alternated runs of 5 s, without an error.
+
+| µs of server CPU time per operation | Zalstore | SeaweedFS 4.18 | ratio of each pair | of the medians | goal |
+|---|---|---|---|---|---|
+| mix of photos | 1,348; 1,420; 1,377 | 4,009; 4,252; 4,183 | 2.97; 2.99; 3.04 | 3.04 | 3 |
+| gets of photos | 690; 705; 682 | 2,243; 1,910; 1,939 | 3.25; 2.71; 2.84 | 2.81 | |
+| mix of 4 KB | 248; 250; 234 | 1,194; 1,099; 1,128 | 4.81; 4.40; 4.82 | 4.55 | 6 |
+
+The slack changed SeaweedFS's medians by under 3%. **The mix of photos is at its goal within the noise, with two of three pairs just below it, and small objects miss theirs.**
+The host delayed SeaweedFS's runs more: their cores waited for 17 to 88 s in total, against 1 to 22 s in Zalstore's, which took 40% of the time.
